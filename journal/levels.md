@@ -52,6 +52,9 @@ qgate plant faults --qgate tools/either-level --kinds restart --aims all --count
 
 One station at 20 writes a second, in a retrofit, lost none of 1,273 writes through 12 restarts and reboots that went there, back, there again and on after the confirmation.
 
+## Freezing the bytes
+Examples that someone writes miss the variant that is added later, and the private types were being rewritten on the same day. A schema from serde's reflection would miss hand-made encodings. So a search makes the examples: it changes one byte after another, and keeps those whose `Debug` text shows a new pair of names. It takes under a second for each type. It found no write record, since that has rules across fields, so records keep their written examples. JSON as the text broke type inference in other unit tests, through `serde_json`'s `PartialEq` for numbers.
+
 ## Wrong guesses and failures
 - The first try at all the restarts ran on the shared cores, at the highest priority. The generator's own 90th percentile was 20 ms late, 4% of the writes were lost, and one counted as late: it reached its node 78 ms after its send. Priority didn't protect it.
 - The note was to be enough for old readers, and a test showed that, while the note was still in the log. With the true old build and a sealed chain, `verify` said NOT INTACT, since a block that it can't unpack is corrupt. Readers now heed the file `level` too. A bucket has none, so the manual has auditors upgrade before the confirmation.

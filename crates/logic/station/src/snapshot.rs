@@ -24,14 +24,14 @@ use crate::ring::Ring;
 use crate::{Access, Admitted, Header, LateAt, Session, Socket, Way, WriteTerms};
 
 /// Nanoseconds after the snapshot, unless it's never.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Offset(Option<i64>);
 
 /// The moment of a snapshot, on this node's clock.
 #[derive(Clone, Copy)]
 pub(crate) struct Moment(pub(crate) Instant);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct SavedSession {
     input: SavedInput,
     entries: Vec<SavedEntry>,
@@ -60,7 +60,7 @@ struct SavedSession {
     answers_probes: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct SavedEntry {
     /// Its number, its id and its unit.
     header: (u32, u16, u8),
@@ -79,7 +79,7 @@ struct SavedEntry {
     state: SavedState,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct SavedRequest {
     standing: Standing,
     newest: u32,
@@ -91,7 +91,7 @@ struct SavedRequest {
     flags: [bool; 6],
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 enum SavedState {
     /// The flags are in the order of [`OpenPoll`]'s fields.
     Poll {
@@ -116,7 +116,7 @@ enum SavedState {
     Settled,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct SavedWrite {
     access: Access,
     is_reported: bool,
@@ -430,4 +430,9 @@ impl Moment {
     pub(crate) fn restore(self, Offset(after): Offset) -> Instant {
         after.map_or(Instant::NEVER, |it| Instant(self.0.0.saturating_add_signed(it)))
     }
+}
+
+#[test]
+fn snapshots_keep_their_bytes() {
+    qgate_examples::freeze_postcard!("station", SavedSession);
 }

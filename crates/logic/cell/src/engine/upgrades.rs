@@ -25,3 +25,8 @@ impl<J: Journal> Engine<J> {
         Some(consensus.phase() == Phase::Active && has_own_record)
     }
 }
+
+#[test]
+fn messages_keep_their_bytes() {
+    qgate_examples::freeze_postcard!("message", crate::wire::Message<'_>);
+}

@@ -45,7 +45,7 @@ pub(super) struct Restart {
     ready_with: Option<PeerIndex>,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Trail {
     own: Pulse,
     /// The count of the last pulse at which this node had a quorum.
@@ -206,4 +206,9 @@ fn doubt_of((disk, own): (DiskState, Option<Evidence>), other: Option<Evidence>)
             }
         }
     }
+}
+
+#[test]
+fn trails_keep_their_bytes() {
+    qgate_examples::freeze_postcard!("trail", Trail);
 }

@@ -39,7 +39,7 @@ pub(super) struct Padding {
 }
 
 /// A [`Padding`] in a snapshot.
-#[derive(serde::Serialize, serde::Deserialize)]
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
 pub(super) struct SavedPadding {
     bytes: Vec<u8>,
     /// Until when they can start a request, and until when they may come.

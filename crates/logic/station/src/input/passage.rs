@@ -39,7 +39,7 @@ struct Stragglers {
 }
 
 /// An [`Input`] in a snapshot.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct SavedInput {
     framing: Option<Framing>,
     padding: SavedPadding,

@@ -36,13 +36,13 @@ pub(super) struct Bequests {
     has_warned: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Bequest {
     cell: String,
     matter: Matter,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 enum Matter {
     /// What the engine of one process kept.
     Kept(Vec<(KeptKey, Box<[u8]>)>),
@@ -182,4 +182,9 @@ pub(crate) fn receive(
         }
     }
     Ok(())
+}
+
+#[test]
+fn bequests_keep_their_bytes() {
+    qgate_examples::freeze_postcard!("bequest", Bequest);
 }

@@ -59,7 +59,7 @@ pub(super) enum Note {
 }
 
 /// The operators' orders among one cell's notes, for another node to log.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Orders {
     from: u64,
     lines: Vec<String>,

@@ -169,3 +169,8 @@ impl From<qgate_history::Error> for PeerError {
         }
     }
 }
+
+#[test]
+fn requests_keep_their_bytes() {
+    qgate_examples::freeze_postcard!("history-request", HistoryRequest);
+}

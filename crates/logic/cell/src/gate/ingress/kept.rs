@@ -27,7 +27,7 @@ const FORBIDDEN_COUNT_GAP: Duration = Duration::from_millis(200);
 /// A handover that takes longer may be cut short.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 enum Kept<'a> {
     /// A record that is to be logged. If it's a write, it was dropped for this reason.
     Refusal {
@@ -217,4 +217,9 @@ fn read((kind, ..): KeptKey, mut value: &[u8]) -> Option<(Origin, Fate, &[u8])> 
             Kept::Unreported { reason, body } => ((Condition::Unreported, reason), body),
         };
     Some((Record::decode(body).ok()?.origin()?, fate, body))
+}
+
+#[test]
+fn kept_refusals_keep_their_bytes() {
+    qgate_examples::freeze_postcard!("kept-refusal", Kept<'_>);
 }
