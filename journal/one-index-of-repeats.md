@@ -30,11 +30,23 @@ The cell put their answers together in `log_write`. A leader also folded each wr
 | One time for each attempt. | The judge's time survives a restart through `Ages`, and is up to 250 ms late. The expiry is exact, and a restart loses it. Either alone changes verdicts. |
 
 ## The comparison
-The branch `repeats-shadow` runs the old rules beside the new index, and compares each verdict, each question to a node and each exception 10.
-SHADOW
+The branch `repeats-shadow` runs the old `Commands` and `Tries` beside the new index, with a plain search of the log for `Runs` and `Inherited`. It compares each verdict, each question to a node and each exception 10.
+The plan was 100,000 seeds before the switch. We switched after 3,000, since three others were waiting for the files, and the loaded machine didn't finish the rest.
+
+| run | seeds | result |
+| --- | --- | --- |
+| Neither forgets a settled write | 47,000 in five modes, 10,000 of them with `--repeats` | All of 15 million verdicts other than "new" were equal. |
+| Both forget | 10,000 | 87 of 3.7 million differed, by when each had compacted its list. That is [bug 2460](bugs/2460-settled-write-forgotten-too-soon.md). |
+| Every write passes for a datagram | 300 | Half a percent differed. The old index waited for an outcome to be logged, and the new one takes it once the leader knows it. |
+
+The simulator has no UDP, so the rule for datagrams rests on the crate's tests and on four fault cases.
 
 ## What it gained and cost
-COSTS
+- **Lines: none.** The crate grew by about 240 and the cell shrank by about as much.
+- **Instructions: 2%.** Under callgrind, a write in the cell's `throughput` example took 60,700 on three engines before and 59,600 after, with start-up and without SHA-256. That build had no link-time optimisation. The summary's single pass over an outcomes record is part of it.
+- A leader holds the unsettled writes twice, and not three times. Each node still decodes a write as it arrives, as it is applied and as it is sealed, and takes its digest at the last two. Avoiding that means keeping the decoded fields beside each entry of the log, which we didn't try.
+- A cell with `run_once` or UDP keeps 3 s of settled writes in the index, at about 200 bytes each.
+- At a controller that gives exception 10, a write visits each recent attempt at its command, which the old tables didn't.
 
 ## Wrong guesses
 - **That one index would be 400 lines shorter.** The four shared little but their tables. The rules differ in which writes count, by which clock and for how long, and each difference has a bug behind it.

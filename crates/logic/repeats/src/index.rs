@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use qgate_chain::{Attempt, AttemptState, Outcome, Outcomes, Record, Statement, Unsettled};
-use qgate_types::Instant;
+use qgate_types::{Instant, TIMEOUT_MIN};
 use smallvec::SmallVec;
 
 use crate::judge::Suspect;
@@ -147,13 +147,17 @@ impl Commands {
         if !self.attempts.is_cluttered() && self.kept_until.is_none_or(|it| now < it) {
             return;
         }
-        self.attempts.compact(|it, seen| match seen.host {
-            _ if seen.open_try.is_some() => true,
-            None => now < seen.came.max(seen.expires) + age_max,
-            Some(_) => {
-                now < seen.came + age_max
-                    && (it.may_have_run() || self.stalled.contains(&(it.connection, it.index)))
-            }
+        self.attempts.compact(|it, seen| {
+            // The last time at which a write that it holds back may have come.
+            let last_came = match seen.host {
+                None => seen.came.max(seen.expires),
+                Some(_) if self.stalled.contains(&(it.connection, it.index)) => {
+                    seen.came + TIMEOUT_MIN
+                }
+                Some(_) if it.may_have_run() => seen.overlaps_until.unwrap_or(seen.came),
+                Some(_) => return seen.open_try.is_some(),
+            };
+            now < last_came + age_max || seen.open_try.is_some()
         });
         let keeps_settled = self.attempts.attempts().iter().any(|it| it.0.is_over());
         self.kept_until = keeps_settled.then_some(now + age_max);

@@ -141,11 +141,6 @@ impl Commands {
         }
     }
 
-    /// Takes a write that is logged only for the record, and holds back its repeats like any other.
-    pub fn push_unjudged(&mut self, now: Instant, logged: (u64, Instant), write: &Candidate) {
-        self.append_own(now, logged, write);
-    }
-
     /// Takes and judges the write that has just been appended at `index`, and `expires` then. Unless it
     /// is new, it stays a suspect until it's [judged](Self::judge) to be, or is [dropped](Self::handle_drop).
     pub fn push(
@@ -159,7 +154,7 @@ impl Commands {
         if let Some(time) = overtaken_from {
             self.read_back_to(time, || cell.log());
         }
-        let has_others = self.append_own(now, (index, expires), write);
+        let has_others = self.push_unjudged(now, (index, expires), write);
         let Candidate { slot: Some(slot), policy, .. } = *write else { return Verdict::New };
         if policy.tells_of_drops {
             self.open_own_try(write);
@@ -222,8 +217,9 @@ impl Commands {
         }
     }
 
-    /// Says whether its command has other attempts.
-    fn append_own(
+    /// Takes a write without judging it, as one that is logged only for the record. It holds back its
+    /// repeats like any other. Says whether its command has other attempts.
+    pub fn push_unjudged(
         &mut self,
         now: Instant,
         (index, expires): (u64, Instant),

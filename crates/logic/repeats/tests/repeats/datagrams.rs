@@ -101,7 +101,7 @@ fn a_busy_cell_holds_back_a_kept_datagram_too() {
     leader.commands.tidy(at(RETRIED + 1_500), age_max);
     assert_eq!(leader.log(datagram(1_500, 2, 1, Opening), ONCE), Ambiguous(1));
     leader.end(50_000, Outcome::Dropped(DropReason::Duplicate));
-    leader.commands.tidy(at(RETRIED + 1_500) + age_max, age_max);
+    leader.commands.tidy(at(RETRIED + 1_600) + age_max, age_max);
     assert_eq!(leader.commands.remembered(), 0);
 }
 

@@ -335,3 +335,23 @@ fn a_repeat_holds_up_the_write_behind_it_under_its_id_unless_it_is_a_broadcast()
         assert_eq!(leader.log(Write { unit: 2, ..again(520, 700) }, USUAL), verdict);
     }
 }
+
+/// Bug 2460.
+#[test]
+fn a_dropped_repeat_is_remembered_while_a_write_can_be_pipelined_behind_it() {
+    let mut leader = Leader::after(Opening, Some(Outcome::InDoubt));
+    assert_eq!(leader.log(again(500, 700), USUAL), Ambiguous(1));
+    leader.end(2, Outcome::Dropped(DropReason::Duplicate));
+    leader.commands.tidy(at(640), DEADLINE);
+    assert_eq!(leader.log(Write { unit: 2, ..again(599, 700) }, USUAL), Verdict::Unanswerable);
+}
+
+/// Bug 2460.
+#[test]
+fn a_settled_write_is_remembered_while_one_that_came_before_it_was_logged_can_run() {
+    let mut leader = Leader::new();
+    leader.log_at([at(2000), at(2040)], write(2000, 700, Session::new(2, 3, Changing)), USUAL);
+    leader.settle(1, Receipt::Delivered);
+    leader.commands.tidy(at(2070), DEADLINE);
+    assert_eq!(leader.log(write(2030, 700, Session::new(1, 699, Counting)), USUAL), Ambiguous(1));
+}
