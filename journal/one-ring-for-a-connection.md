@@ -6,8 +6,8 @@ Each list had its own idea of when the request had ended. A reply crossed from t
 [Bug 2020](bugs/2020-move-discards-writes.md) was a disagreement across that border. And only a quiet session could move to another node, since its open requests were in four places, two of them in another crate.
 
 ## The design
-- A `Session` has one `Ring`, with one `Entry` for each frame. The entry has the frame, its times, its tries and a `State`: `WaitingPoll`, `ReleasedPoll`, `LostPoll`, `WaitingWrite`, `ProposedWrite`, `WriteInDoubt`, `Answered`, `Sent` or `Settled`.
-- Only `Ring::set` changes the variant, and it asserts the step. No step leads back to an open state, so a request can't end twice. The reply replaces the request's bytes in the entry.
+- A `Session` has one `FrameRing`, with one entry for each frame. The entry has the frame, its times, its tries and a state: `WaitingPoll`, `ReleasedPoll`, `LostPoll`, `WaitingWrite`, `ProposedWrite`, `WriteInDoubt`, `Answered`, `Sent` or `Settled`.
+- Only `FrameRing::set` changes the variant, and it asserts the step. No step leads back to an open state, so a request can't end twice. The reply replaces the request's bytes in the entry.
 - The ring counts the entries in each state and knows the first. So "the next poll to release" and "the oldest answer without a verdict" need no lists.
 - The rules are functions over that ring: `pairing` for ids, `order` for releases, `deliveries` for verdicts.
 - The engine has the table `Sessions`, by slot. The shard keeps an `Endpoint` with the socket, and lends that for a read or a send.
@@ -37,4 +37,19 @@ Nothing was meant to, but the new shape made these small differences.
 - I expected the merge to remove lines. It removed the border, but most of the code was the rules, and those all stayed.
 
 ## What it costs
-The encoding adds about 450 lines, and the ring with its states about 480.
+**Both aims for size were missed.** The aim was 1,500 fewer lines, and half the lines run.
+
+| | before | after |
+| --- | --- | --- |
+| Lines of the station's end that a lone poll runs | 1,310 | 1,274 |
+| The same for a write | 1,386 | 1,441 |
+| Lines of `station` with `backlog`, tests aside | | about 1,600 more |
+| Lines of the cell's ingress and of the shard's stations | | about 800 fewer |
+
+The lines run are from `tools/count_lines.py`, over `station`, the shard's stations, the admission, and the cell's ingress without its relay. They were counted before the rule for overload changed.
+The encoding of open requests is new, and takes about 470 lines. The states with their data take 280, and the ring 200. The rest of the steady path is its rules, about 280 lines for framing, dating and pairing alone.
+A poll changes its state three times, and the count takes each small accessor for three lines. A short lane for polls with counted ids would skip much of that, but the design allows only one path.
+
+An entry has grown from about 56 bytes to about 250, and an idle connection keeps 17 of them. No time was measured for this change by itself.
+
+In 1,500 seeds of each of five modes, the simulator excused 93,630 things before and 92,451 after, and no mode's total moved by 4%. A seed takes another course after any change, so that is no paired comparison.

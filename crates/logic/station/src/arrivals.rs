@@ -4,7 +4,7 @@ use qgate_chain::{DropReason, IdStyle};
 use qgate_modbus::{Exception, Frame};
 use qgate_types::{Instant, Now, Pdu, TIMEOUT_MIN, Timing};
 
-use crate::entry::{Entry, OpenPoll, State, Told, Unjudged, WaitingWrite};
+use crate::entry::{FrameEntry, FrameState, OpenPoll, Told, Unjudged, WaitingWrite};
 use crate::input::{Dated, Framing};
 use crate::order::waits_out_polls;
 use crate::pairing::{FrameRole, NewFrame, digest};
@@ -121,7 +121,7 @@ impl Session {
         let writes_ahead = self.ring.open_writes() as u32;
         let arrived =
             Arrived { header, pdu, at, came_at, early_ms, style, late_at, writes_ahead, barred };
-        let mut entry = Entry {
+        let mut entry = FrameEntry {
             header,
             style,
             digest: frame.digest,
@@ -133,11 +133,11 @@ impl Session {
             first_try,
             request,
             unjudged: None,
-            state: State::Settled,
+            state: FrameState::Settled,
         };
         match take(&arrived) {
             Taken::Poll => {
-                entry.state = State::WaitingPoll(OpenPoll {
+                entry.state = FrameState::WaitingPoll(OpenPoll {
                     meaning: way.meaning,
                     came_alone: self.ring.oldest_poll().is_none(),
                     is_followed: false,
@@ -188,7 +188,7 @@ impl Session {
     fn enter_write(
         &mut self,
         now: Instant,
-        mut entry: Entry,
+        mut entry: FrameEntry,
         (arrived, way): (&Arrived<'_>, &Way),
         terms: WriteTerms,
         socket: &impl Socket,
@@ -199,7 +199,7 @@ impl Session {
         let (waits_out_other_polls, waits_out_own_polls) =
             waits_out_polls(&self.ring, (header, style, late_at), arrival.instant, &timing);
         let proved = self.freshness.earliest_sending(came_at);
-        entry.state = State::WaitingWrite(WaitingWrite {
+        entry.state = FrameState::WaitingWrite(WaitingWrite {
             terms,
             way: *way,
             arrival,
@@ -224,11 +224,11 @@ impl Session {
     }
 
     #[cold]
-    fn enter_refused(&mut self, mut entry: Entry, exception: Option<Exception>) {
+    fn enter_refused(&mut self, mut entry: FrameEntry, exception: Option<Exception>) {
         match exception.filter(|&it| self.settings.tells_of(it)) {
             Some(exception) => {
                 entry.pdu = exception.reply_to(entry.pdu[0])[..].into();
-                (entry.state, entry.late_at) = (State::Answered(Told::Denial), LateAt::NEVER);
+                (entry.state, entry.late_at) = (FrameState::Answered(Told::Denial), LateAt::NEVER);
                 self.ring.push(entry);
                 self.send_soon();
             }

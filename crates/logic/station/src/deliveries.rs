@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use qgate_types::{Carrier, DATAGRAM_AGE_MAX, DELAY_MAX, Delivery, Instant, TIMEOUT_MIN};
 
-use crate::entry::{Entry, Phase, SentAnswer, State, Unjudged};
-use crate::ring::Ring;
+use crate::entry::{FrameEntry, FrameState, Phase, SentAnswer, Unjudged};
+use crate::ring::FrameRing;
 use crate::{Socket, TcpState};
 
 /// With this many answers to judge, the next write asks the kernel. That bounds the search for a repeat.
@@ -93,7 +93,7 @@ impl DeliveryEvidence {
     /// Notes that it was a datagram with this id and digest, from a station of this `patience`.
     pub(crate) fn handle_datagram(
         &mut self,
-        ring: &mut Ring,
+        ring: &mut FrameRing,
         came: Instant,
         frame @ (_, digest): (u16, u64),
         patience: Duration,
@@ -107,7 +107,7 @@ impl DeliveryEvidence {
             self.verdicts.push_back(Verdict { delivery, ..verdict });
         }
         let Some(entry) = ring.newest_sent().map(|it| &mut ring[it]) else { return };
-        if let (State::Sent(it @ SentAnswer { awaits_request: true, .. }), Some(write)) =
+        if let (FrameState::Sent(it @ SentAnswer { awaits_request: true, .. }), Some(write)) =
             (&mut entry.state, &mut entry.unjudged)
         {
             // An equal frame may be its retry, which a queue has kept for less long.
@@ -142,17 +142,17 @@ impl DeliveryEvidence {
     }
 
     /// Gives the write at `place` its verdict, unless it has had one or is no write.
-    pub(crate) fn judge(&mut self, ring: &mut Ring, place: usize, delivery: Delivery) {
+    pub(crate) fn judge(&mut self, ring: &mut FrameRing, place: usize, delivery: Delivery) {
         let entry = &mut ring[place];
         let Some(Unjudged { sequence, .. }) = entry.unjudged.take() else { return };
         match &mut entry.state {
-            State::WaitingWrite(write) => write.verdict = Some(delivery),
+            FrameState::WaitingWrite(write) => write.verdict = Some(delivery),
             _ => {
                 self.verdicts.push_back(Verdict { number: entry.header.number, sequence, delivery })
             }
         }
         if entry.state.phase() == Phase::Sent {
-            ring.set(place, State::Settled);
+            ring.set(place, FrameState::Settled);
         }
     }
 
@@ -160,24 +160,24 @@ impl DeliveryEvidence {
     /// its next state.
     pub(crate) fn handle_sent(
         &mut self,
-        (ring, place): (&mut Ring, usize),
+        (ring, place): (&mut FrameRing, usize),
         now: Instant,
         bytes: Range<u64>,
         carrier: &Carrier,
-    ) -> State {
-        let Entry { header, digest, unjudged: Some(write), .. } = ring[place] else {
-            return State::Settled;
+    ) -> FrameState {
+        let FrameEntry { header, digest, unjudged: Some(write), .. } = ring[place] else {
+            return FrameState::Settled;
         };
         if write.given_up_at <= now || self.was_behind && write.runs_once {
             self.judge(ring, place, Delivery::Undelivered);
-            return State::Settled;
+            return FrameState::Settled;
         } else if carrier.is_udp() && write.is_counted && !write.runs_once {
             let (number, sequence) = (header.number, write.sequence);
             let verdict = Verdict { number, sequence, delivery: Delivery::Delivered };
             let earlier = self.last_counted.replace((verdict, (header.transaction, digest)));
             self.verdicts.extend(earlier.map(|it| it.0));
             ring[place].unjudged = None;
-            return State::Settled;
+            return FrameState::Settled;
         }
         // Its station may delay the acknowledgement.
         if write.is_pressing(now) && !carrier.is_udp() {
@@ -185,12 +185,17 @@ impl DeliveryEvidence {
         }
         self.sent_digests = bit(digest) | if ring.has(Phase::Sent) { self.sent_digests } else { 0 };
         let (awaits_request, busy) = (write.runs_once && carrier.is_udp(), self.busy);
-        State::Sent(SentAnswer { bytes, answered_at: now, left_at: now, awaits_request, busy })
+        FrameState::Sent(SentAnswer { bytes, answered_at: now, left_at: now, awaits_request, busy })
     }
 
     /// Whether to ask the kernel before a frame goes on. An equal one would pass for a retry, and the
     /// reply to any other would blur the time of an acknowledgement.
-    pub(crate) fn is_urgent_for(&self, ring: &Ring, came: Instant, frame: (u64, bool)) -> bool {
+    pub(crate) fn is_urgent_for(
+        &self,
+        ring: &FrameRing,
+        came: Instant,
+        frame: (u64, bool),
+    ) -> bool {
         let (Some(oldest), (digest, is_write)) = (ring.first(Phase::Sent), frame) else {
             return false;
         };
@@ -200,17 +205,17 @@ impl DeliveryEvidence {
                 && ring.places(Phase::Sent).any(|it| ring[it].digest == digest)
     }
 
-    pub(crate) fn hurry(&mut self, ring: &Ring) {
+    pub(crate) fn hurry(&mut self, ring: &FrameRing) {
         self.hurried_until = ring.newest_sent().map_or(0, |it| ring[it].sent().0.bytes.end);
     }
 
-    pub(crate) fn is_hurried(&self, ring: &Ring) -> bool {
+    pub(crate) fn is_hurried(&self, ring: &FrameRing) -> bool {
         let is_hurried = |it: usize| ring[it].sent().0.bytes.end <= self.hurried_until;
         self.hurried_until > 0 && ring.places(Phase::Sent).any(is_hurried)
     }
 
     /// Says once for each hurried answer that its station should be made to acknowledge it.
-    pub(crate) fn take_nudge(&mut self, ring: &Ring) -> bool {
+    pub(crate) fn take_nudge(&mut self, ring: &FrameRing) -> bool {
         self.is_hurried(ring)
             && std::mem::replace(&mut self.nudged_until, self.hurried_until) < self.hurried_until
     }
@@ -219,11 +224,11 @@ impl DeliveryEvidence {
     /// Afterwards that close would pass for a prompt one. Where a write runs once, any close counts.
     pub(crate) fn mind_earlier_close(
         &mut self,
-        ring: &mut Ring,
+        ring: &mut FrameRing,
         now: Instant,
         socket: &mut impl Socket,
     ) {
-        let is_at_risk = |(entry, write): (&Entry, &Unjudged)| {
+        let is_at_risk = |(entry, write): (&FrameEntry, &Unjudged)| {
             write.runs_once || now.since(entry.came_from) >= TIMEOUT_MIN
         };
         if self.last_write.is_some() && ring.awaited().any(is_at_risk) {
@@ -236,7 +241,7 @@ impl DeliveryEvidence {
     }
 
     /// Looks with no cause for haste. A datagram is left until its node can know of a cut that lost it.
-    pub(crate) fn sweep(&mut self, ring: &mut Ring, now: Instant, socket: &mut impl Socket) {
+    pub(crate) fn sweep(&mut self, ring: &mut FrameRing, now: Instant, socket: &mut impl Socket) {
         let ages = || ring.places(Phase::Sent).map(|it| now.since(ring[it].sent().0.answered_at));
         let is_young = || ages().any(|it| it < TIMEOUT_MIN) && ages().all(|it| it < DELAY_MAX);
         if !(socket.carrier().is_udp() && is_young()) {
@@ -245,7 +250,7 @@ impl DeliveryEvidence {
     }
 
     /// Asks the kernel, if any answer awaits its verdict.
-    pub(crate) fn look(&mut self, ring: &mut Ring, socket: &mut impl Socket) {
+    pub(crate) fn look(&mut self, ring: &mut FrameRing, socket: &mut impl Socket) {
         if ring.has(Phase::Sent) {
             let state = socket.state();
             self.handle_state(ring, socket, &state);
@@ -255,7 +260,7 @@ impl DeliveryEvidence {
     /// Takes the counts that the kernel has just given.
     pub(crate) fn handle_state(
         &mut self,
-        ring: &mut Ring,
+        ring: &mut FrameRing,
         socket: &mut impl Socket,
         state: &TcpState,
     ) {
@@ -290,12 +295,12 @@ impl DeliveryEvidence {
     }
 
     /// Notes a reset, with the verdict that a prompt one earns.
-    pub(crate) fn handle_reset(&mut self, ring: &Ring, verdict: Delivery) {
+    pub(crate) fn handle_reset(&mut self, ring: &FrameRing, verdict: Delivery) {
         self.is_reset_drawn |= self.reset.replace(verdict).is_none() && ring.has(Phase::Sent);
     }
 
     /// Notes that the station has closed.
-    pub(crate) fn handle_hung_up(&mut self, ring: &mut Ring, socket: &mut impl Socket) {
+    pub(crate) fn handle_hung_up(&mut self, ring: &mut FrameRing, socket: &mut impl Socket) {
         let is_news = !std::mem::replace(&mut self.has_hung_up, true);
         self.was_brief |= is_news && socket.instant() < self.brief_until;
         if !(ring.has(Phase::Sent) || ring.has_awaited()) {
@@ -330,7 +335,7 @@ impl DeliveryEvidence {
     }
 
     /// Gives all that are left a verdict, by whether they run once.
-    pub(crate) fn judge_all(&mut self, ring: &mut Ring, verdict: impl Fn(bool) -> Delivery) {
+    pub(crate) fn judge_all(&mut self, ring: &mut FrameRing, verdict: impl Fn(bool) -> Delivery) {
         if let Some((last, _)) = self.last_counted.take() {
             self.verdicts.push_back(Verdict { delivery: Delivery::Undelivered, ..last });
         }
@@ -342,14 +347,14 @@ impl DeliveryEvidence {
     }
 }
 
-impl Ring {
+impl FrameRing {
     /// Whether a write's answer has yet to leave.
     pub(crate) fn has_awaited(&self) -> bool {
         self.awaited().next().is_some()
     }
 
     /// The writes without a verdict whose answers have yet to leave.
-    fn awaited(&self) -> impl Iterator<Item = (&Entry, &Unjudged)> {
+    fn awaited(&self) -> impl Iterator<Item = (&FrameEntry, &Unjudged)> {
         let phases = [Phase::Answered, Phase::ProposedWrite, Phase::WaitingWrite];
         let entries = phases.into_iter().flat_map(|it| self.places(it)).map(|it| &self[it]);
         entries.filter_map(|it| Some((it, it.unjudged.as_ref()?)))

@@ -21,7 +21,7 @@ use crate::LateAt;
 use crate::pairing::Request;
 
 #[derive(Debug, PartialEq)]
-pub(crate) struct Entry {
+pub(crate) struct FrameEntry {
     pub(crate) header: Header,
     pub(crate) style: IdStyle,
     /// That of its unit and its PDU.
@@ -42,7 +42,7 @@ pub(crate) struct Entry {
     /// A write has this until its verdict is given.
     pub(crate) unjudged: Option<Unjudged>,
     /// Only the ring changes this to another variant.
-    pub(crate) state: State,
+    pub(crate) state: FrameState,
 }
 
 /// What a reply must repeat of its request, and where that is in its connection.
@@ -57,7 +57,7 @@ pub struct Header {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) enum State {
+pub(crate) enum FrameState {
     /// It waits for earlier writes, or for a new route.
     WaitingPoll(OpenPoll),
     ReleasedPoll(OpenPoll),
@@ -66,9 +66,9 @@ pub(crate) enum State {
     /// It waits for earlier polls.
     WaitingWrite(WaitingWrite),
     /// The cell's relay has it.
-    ProposedWrite(Effect, Admitted),
+    ProposedWrite(WriteEffect, Admitted),
     /// Its station has had silence, but it may yet reach its controller.
-    WriteInDoubt(Effect),
+    WriteInDoubt(WriteEffect),
     /// Its reply waits for the next send.
     Answered(Told),
     /// A write's answer has left, and the station has yet to acknowledge it.
@@ -76,7 +76,7 @@ pub(crate) enum State {
     Settled,
 }
 
-/// A [`State`] without its data.
+/// A [`FrameState`] without its data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     WaitingPoll,
@@ -170,7 +170,7 @@ pub struct Admitted {
 
 /// For how long a released write may still change its registers.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Effect {
+pub(crate) struct WriteEffect {
     /// After this it can't leave any node, but it may still lie in a stalled link.
     pub(crate) deadline: Instant,
     pub(crate) times_out_at: Instant,
@@ -214,7 +214,7 @@ pub(crate) struct SentAnswer {
     pub(crate) busy: Duration,
 }
 
-impl State {
+impl FrameState {
     pub(crate) fn phase(&self) -> Phase {
         match self {
             Self::WaitingPoll(_) => Phase::WaitingPoll,
@@ -252,31 +252,31 @@ impl Phase {
 }
 
 /// Each of these is for an entry that the ring has listed in a phase with that data.
-impl Entry {
+impl FrameEntry {
     pub(crate) fn poll(&self) -> &OpenPoll {
         match &self.state {
-            State::WaitingPoll(it) | State::ReleasedPoll(it) => it,
+            FrameState::WaitingPoll(it) | FrameState::ReleasedPoll(it) => it,
             other => unreachable!("{other:?} is no open poll"),
         }
     }
 
     pub(crate) fn poll_mut(&mut self) -> &mut OpenPoll {
         match &mut self.state {
-            State::WaitingPoll(it) | State::ReleasedPoll(it) => it,
+            FrameState::WaitingPoll(it) | FrameState::ReleasedPoll(it) => it,
             other => unreachable!("{other:?} is no open poll"),
         }
     }
 
-    pub(crate) fn effect(&self) -> &Effect {
+    pub(crate) fn effect(&self) -> &WriteEffect {
         match &self.state {
-            State::ProposedWrite(it, _) | State::WriteInDoubt(it) => it,
+            FrameState::ProposedWrite(it, _) | FrameState::WriteInDoubt(it) => it,
             other => unreachable!("{other:?} is no released write"),
         }
     }
 
     pub(crate) fn sent(&self) -> (&SentAnswer, &Unjudged) {
         match (&self.state, &self.unjudged) {
-            (State::Sent(answer), Some(write)) => (answer, write),
+            (FrameState::Sent(answer), Some(write)) => (answer, write),
             other => unreachable!("{other:?} is no answer that awaits its verdict"),
         }
     }

@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, Snapshot};
 
-use crate::entry::Entry;
+use crate::entry::FrameEntry;
 use crate::ids::RECENT;
-use crate::pairing::Standing;
+use crate::pairing::ReplyStatus;
 use crate::{Session, Socket};
 
 impl Session {
@@ -61,8 +61,10 @@ impl Session {
         assert!(self.is_quiet());
         // All the sessions of an address must fit a few packets.
         let next = self.ring.next_number();
-        let is_needed = |it: &Entry| match it.request {
-            Some(it) => next.wrapping_sub(it.newest) <= RECENT || it.standing == Standing::Refused,
+        let is_needed = |it: &FrameEntry| match it.request {
+            Some(it) => {
+                next.wrapping_sub(it.newest) <= RECENT || it.standing == ReplyStatus::Refused
+            }
             None => next.wrapping_sub(it.header.number) <= RECENT,
         };
         let snapshot = self.snapshot_of(now, socket, is_needed, false);

@@ -21,8 +21,8 @@ use qgate_device::Meaning;
 use qgate_modbus::Span;
 use qgate_types::{DELAY_MAX, Delivery, Instant, Now, Reply, Timing};
 
-use crate::entry::{Effect, Entry, OpenPoll, Phase, State, Told, WaitingWrite};
-use crate::ring::Ring;
+use crate::entry::{FrameEntry, FrameState, OpenPoll, Phase, Told, WaitingWrite, WriteEffect};
+use crate::ring::FrameRing;
 use crate::{Access, Admitted, Header, LateAt, Session, Station, Way, WriteTerms};
 
 /// What a write that passes a poll needs for its commit and its answer's way back.
@@ -134,7 +134,7 @@ impl Session {
             // pipeline which moves isn't abandoned.
             let from = self.answered_at.max(ring[oldest].came_from + outlook.timing.deadline);
             if alarm.has_come(from + outlook.timeout + outlook.timeout) {
-                ring.set(oldest, State::LostPoll);
+                ring.set(oldest, FrameState::LostPoll);
             }
         }
         let write = ring.first(Phase::WaitingWrite);
@@ -147,7 +147,7 @@ impl Session {
             if !ring.is_passed(poll) {
                 return Some(Release::Poll(release_poll(&mut self.ring, poll)));
             }
-            ring.set(poll, State::LostPoll);
+            ring.set(poll, FrameState::LostPoll);
         }
         if let Some(lost) = ring.first(Phase::LostPoll) {
             self.end_in_silence(lost, false);
@@ -178,7 +178,7 @@ impl Session {
         if ring[place].state.phase() != Phase::ReleasedPoll {
             return None;
         } else if ring.is_passed(place) {
-            ring.set(place, State::LostPoll);
+            ring.set(place, FrameState::LostPoll);
             return None;
         }
         let entry = &mut ring[place];
@@ -188,7 +188,7 @@ impl Session {
             Ok(pdu) if !ended.late_at.has_come(now) => {
                 entry.pdu.clear();
                 entry.pdu.extend_from_slice(pdu);
-                ring.set(place, State::Answered(Told::Answer));
+                ring.set(place, FrameState::Answered(Told::Answer));
             }
             _ => self.end_in_silence(place, answer == Err(&Reply::Ignored)),
         }
@@ -208,7 +208,7 @@ impl Session {
         has_run: Option<bool>,
     ) -> (Instant, Admitted) {
         let place = self.ring.place_of(number).expect("a write stays until its end");
-        let State::ProposedWrite(effect, admitted) = self.ring[place].state else {
+        let FrameState::ProposedWrite(effect, admitted) = self.ring[place].state else {
             unreachable!("a write ends once, and only after its release");
         };
         if let Some(has_run) = has_run.filter(|_| effect.has_passed) {
@@ -221,12 +221,12 @@ impl Session {
             // A station that has sent its FIN still gets it, in case it only half closed.
             Some((told, pdu)) => {
                 entry.pdu = pdu;
-                self.ring.set(place, State::Answered(told));
+                self.ring.set(place, FrameState::Answered(told));
             }
             None if has_run.is_some() => self.end_in_silence(place, false),
             None => {
                 self.note_silence(place, false);
-                self.ring.set(place, State::WriteInDoubt(effect));
+                self.ring.set(place, FrameState::WriteInDoubt(effect));
             }
         }
         (came_from, admitted)
@@ -237,7 +237,7 @@ impl Session {
     /// route has read for a later poll.
     pub fn takes_old_answer(&self, number: u32, same_server: bool) -> bool {
         let Some(place) = self.ring.place_of(number) else { return false };
-        let State::ReleasedPoll(poll) = self.ring[place].state else { return false };
+        let FrameState::ReleasedPoll(poll) = self.ring[place].state else { return false };
         same_server && self.ring.oldest_poll() == Some(place)
             || poll.came_alone && !poll.is_followed
     }
@@ -249,7 +249,7 @@ impl Session {
                 .amend(Phase::WaitingPoll, EXCUSED_MAX, |it| it.late_at.excuse(now, worked_us));
             self.ring.amend(Phase::WaitingWrite, EXCUSED_MAX, |it| {
                 it.late_at.excuse(now, worked_us);
-                if let State::WaitingWrite(WaitingWrite { prompt_until, .. }) = &mut it.state {
+                if let FrameState::WaitingWrite(WaitingWrite { prompt_until, .. }) = &mut it.state {
                     *prompt_until = *prompt_until + Duration::from_micros(worked_us.into());
                 }
             });
@@ -259,7 +259,7 @@ impl Session {
     /// Has every open poll released again, since it must go another way.
     pub fn reroute(&mut self) {
         while let Some(place) = self.ring.first(Phase::ReleasedPoll) {
-            self.ring.set(place, State::WaitingPoll(*self.ring[place].poll()));
+            self.ring.set(place, FrameState::WaitingPoll(*self.ring[place].poll()));
         }
     }
 
@@ -292,9 +292,9 @@ impl Session {
         let (mut cursor, ring) = (self.ring.cursor(Phase::WriteInDoubt), &mut self.ring);
         let oldest_poll = ring.oldest_poll().unwrap_or(usize::MAX);
         while let Some(place) = cursor.next(ring) {
-            let Effect { times_out_at, has_passed, .. } = *ring[place].effect();
+            let WriteEffect { times_out_at, has_passed, .. } = *ring[place].effect();
             if now >= times_out_at && !(has_passed && oldest_poll < place) {
-                ring.set(place, State::Settled);
+                ring.set(place, FrameState::Settled);
             }
         }
     }
@@ -305,16 +305,18 @@ impl Session {
         outlook: &Outlook,
         alarm: Alarm<'_>,
     ) -> Option<ReleasedWrite<'_>> {
-        let State::WaitingWrite(write) = self.ring[place].state else { unreachable!("it waits") };
+        let FrameState::WaitingWrite(write) = self.ring[place].state else {
+            unreachable!("it waits")
+        };
         let (has_passed, not_before) = match self.ring.oldest_poll().is_some_and(|it| it < place) {
             true => pass_polls(&self.ring, (place, &write), outlook, alarm)?,
             false => (false, Instant(0)),
         };
         let deadline = write.arrival.instant + outlook.timing.deadline;
         let times_out_at = deadline + outlook.timeout.max(outlook.transit_max);
-        let effect = Effect { deadline, times_out_at, has_passed };
-        self.ring.set(place, State::ProposedWrite(effect, write.admitted));
-        let Entry { header, style, came_at, late_at, ref pdu, .. } = self.ring[place];
+        let effect = WriteEffect { deadline, times_out_at, has_passed };
+        self.ring.set(place, FrameState::ProposedWrite(effect, write.admitted));
+        let FrameEntry { header, style, came_at, late_at, ref pdu, .. } = self.ring[place];
         let WaitingWrite { terms, way, arrival, early_ms, is_undated, prompt_until, .. } = write;
         Some(ReleasedWrite {
             header,
@@ -343,26 +345,26 @@ impl Session {
             if !has_run {
                 ring[poll].poll_mut().has_waited_in_vain = true;
             } else if shows_in(&ring[write], &ring[poll]) {
-                ring.set(poll, State::LostPoll);
+                ring.set(poll, FrameState::LostPoll);
             }
         }
     }
 }
 
-fn release_poll(ring: &mut Ring, place: usize) -> ReleasedPoll<'_> {
+fn release_poll(ring: &mut FrameRing, place: usize) -> ReleasedPoll<'_> {
     if let Some(oldest) = ring.first(Phase::ReleasedPoll) {
         ring[oldest].poll_mut().is_followed = true;
     }
     let poll @ OpenPoll { meaning, came_alone, .. } = *ring[place].poll();
-    ring.set(place, State::ReleasedPoll(poll));
-    let Entry { header, late_at, ref pdu, .. } = ring[place];
+    ring.set(place, FrameState::ReleasedPoll(poll));
+    let FrameEntry { header, late_at, ref pdu, .. } = ring[place];
     ReleasedPoll { header, pdu, meaning, is_lasting: late_at.is_set() && came_alone }
 }
 
 /// Whether a write behind open polls passes one of its registers, unless it must wait. Also says until
 /// when it must then wait at the leader.
 fn pass_polls(
-    ring: &Ring,
+    ring: &FrameRing,
     (place, write): (usize, &WaitingWrite),
     Outlook { timing, is_stranded, spares_polls_until, .. }: &Outlook,
     mut alarm: Alarm<'_>,
@@ -398,7 +400,7 @@ fn pass_polls(
 /// Whether the write that is about to enter the ring waits until its cutoff for polls of other
 /// registers, and for those of its own.
 pub(crate) fn waits_out_polls(
-    ring: &Ring,
+    ring: &FrameRing,
     (header, style, late_at): (Header, IdStyle, LateAt),
     arrival: Instant,
     timing: &Timing,
@@ -416,7 +418,7 @@ pub(crate) fn waits_out_polls(
 }
 
 /// Whether a poll's answer might show a write's effect.
-fn shows_in(write: &Entry, poll: &Entry) -> bool {
+fn shows_in(write: &FrameEntry, poll: &FrameEntry) -> bool {
     let overlaps = |changed| Span::read_by(&poll.pdu).is_some_and(|read| read.overlaps(&changed));
     // Unit 0 may be a broadcast.
     (write.header.unit == poll.header.unit || write.header.unit == 0)
@@ -424,7 +426,7 @@ fn shows_in(write: &Entry, poll: &Entry) -> bool {
 }
 
 /// Polls are released in order, so those that wait are the newest.
-impl Ring {
+impl FrameRing {
     pub(crate) fn oldest_poll(&self) -> Option<usize> {
         self.first(Phase::ReleasedPoll).or(self.first(Phase::WaitingPoll))
     }
@@ -452,7 +454,7 @@ impl Ring {
 
     /// Until when a released write keeps back a poll.
     fn kept_back_until(&self, poll: usize, write: usize) -> Instant {
-        let Effect { deadline, times_out_at, .. } = *self[write].effect();
+        let WriteEffect { deadline, times_out_at, .. } = *self[write].effect();
         match write < poll {
             true if shows_in(&self[write], &self[poll]) => times_out_at,
             true => deadline,

@@ -21,9 +21,9 @@ use qgate_chain::{DropReason, IdStyle};
 use qgate_modbus::Exception;
 use qgate_types::{DELAY_MAX, Instant, TIMEOUT_MIN};
 
-use crate::entry::{Entry, Header, State, Told};
+use crate::entry::{FrameEntry, FrameState, Header, Told};
 use crate::ids::{Ids, RECENT, Shares};
-use crate::ring::Ring;
+use crate::ring::FrameRing;
 
 /// The retry of an unanswered or refused request is known as one for this many requests.
 const RETRIED_WITHIN: u32 = 256;
@@ -45,7 +45,7 @@ pub(crate) struct Pairing {
 /// All the tries of one request.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Request {
-    pub(crate) standing: Standing,
+    pub(crate) standing: ReplyStatus,
     /// The number of its newest try, which came between these two times.
     pub(crate) newest: u32,
     pub(crate) came_from: Instant,
@@ -72,7 +72,7 @@ pub(crate) struct Request {
 
 /// Whether a request has had its one reply. The order is part of the peer protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Standing {
+pub(crate) enum ReplyStatus {
     Open,
     Replied,
     /// It's a write, and its reply was exception 10.
@@ -148,7 +148,7 @@ impl Pairing {
     /// Says what the frame is that the ring is about to take.
     pub(crate) fn handle_frame(
         &mut self,
-        ring: &mut Ring,
+        ring: &mut FrameRing,
         frame: &NewFrame,
     ) -> (IdStyle, FrameRole) {
         let is_next = frame.id.is_some_and(|id| self.ids.is_next(id));
@@ -165,7 +165,7 @@ impl Pairing {
 
     /// Ends a try that has nothing to tell its station. It `is_ignored` if it's a poll whose
     /// controller gave no answer.
-    pub(crate) fn handle_silence(&mut self, ring: &mut Ring, place: usize, is_ignored: bool) {
+    pub(crate) fn handle_silence(&mut self, ring: &mut FrameRing, place: usize, is_ignored: bool) {
         if let Some(first) = first_try(ring, place) {
             let request = ring[first].request_mut();
             request.is_ignored |= is_ignored;
@@ -178,7 +178,7 @@ impl Pairing {
     /// socket for frames under its id, and compares them with a digest.
     pub(crate) fn handle_reply(
         &mut self,
-        ring: &mut Ring,
+        ring: &mut FrameRing,
         now: Instant,
         (place, told): (usize, Told),
         unread: impl FnOnce(u64) -> UnreadFrames,
@@ -188,11 +188,11 @@ impl Pairing {
         let (number, is_answer) = (ring[place].header.number, told == Told::Answer);
         let has_other_try = !is_answer && has_other_try(ring, first);
         let request = ring[first].request_mut();
-        if request.standing == Standing::Open && is_behind {
+        if request.standing == ReplyStatus::Open && is_behind {
             return ReplyRuling::Waits;
         }
         request.may_have_run |= is_answer;
-        if request.standing != Standing::Open {
+        if request.standing != ReplyStatus::Open {
             request.pending -= 1;
             return ReplyRuling::KeptBack;
         }
@@ -205,12 +205,12 @@ impl Pairing {
             self.mind_unread(&mut ring[first], is_answer, unread);
         }
         let request = ring[first].request_mut();
-        if !is_true || request.standing == Standing::Overtaken {
+        if !is_true || request.standing == ReplyStatus::Overtaken {
             self.end_try(ring, first);
             return ReplyRuling::KeptBack;
         }
         let is_refused = told == Told::Refusal && request.is_write;
-        request.standing = if is_refused { Standing::Refused } else { Standing::Replied };
+        request.standing = if is_refused { ReplyStatus::Refused } else { ReplyStatus::Replied };
         request.pending -= 1;
         if last != first {
             let last = ring[last].request_mut();
@@ -222,26 +222,27 @@ impl Pairing {
     /// Whether a second answer to a request that has had its reply can be taken for nothing else.
     pub(crate) fn admits_late_reply(
         &self,
-        ring: &Ring,
+        ring: &FrameRing,
         Header { number, transaction, .. }: Header,
         unread: impl FnOnce() -> UnreadFrames,
     ) -> bool {
         let last = requests(ring, ..).rfind(|it| it.header.transaction == transaction);
-        let is_its_own =
-            |it: &Entry| ring.age(it.header.number) >= ring.age(number) && it.request().has_reply();
+        let is_its_own = |it: &FrameEntry| {
+            ring.age(it.header.number) >= ring.age(number) && it.request().has_reply()
+        };
         !self.is_broken
             && last.map_or(self.ids.are_usable, is_its_own)
             && unread() == UnreadFrames::default()
     }
 
     /// Whether it is broken, and no reply that may still leave is awaited.
-    pub(crate) fn is_over(&self, ring: &Ring) -> bool {
-        self.is_broken && requests(ring, ..).all(|it| it.request().standing != Standing::Open)
+    pub(crate) fn is_over(&self, ring: &FrameRing) -> bool {
+        self.is_broken && requests(ring, ..).all(|it| it.request().standing != ReplyStatus::Open)
     }
 
     fn begin_request(
         &mut self,
-        ring: &Ring,
+        ring: &FrameRing,
         frame: &NewFrame,
         shares: Shares,
         room: u16,
@@ -259,7 +260,7 @@ impl Pairing {
         }
         let request = Request {
             // The sender of a broadcast awaits nothing, and would take a refusal for its next reply.
-            standing: if frame.is_broadcast { Standing::Replied } else { Standing::Open },
+            standing: if frame.is_broadcast { ReplyStatus::Replied } else { ReplyStatus::Open },
             newest: ring.next_number(),
             came_from: frame.came_from,
             came_by: frame.came_by,
@@ -279,24 +280,25 @@ impl Pairing {
     /// Takes a frame whose id the request at `place` has had.
     fn follow_request(
         &mut self,
-        ring: &mut Ring,
+        ring: &mut FrameRing,
         frame: &NewFrame,
         place: usize,
     ) -> (IdStyle, FrameRole) {
         let (number, relation) = (ring.next_number(), self.relate(ring, frame, &ring[place]));
-        let Entry { header, style, digest, .. } = ring[place];
+        let FrameEntry { header, style, digest, .. } = ring[place];
         let may_be_given_up = ring[place].may_be_given_up(frame.came_by);
         let last = ring[place].request_mut();
-        let shares =
-            match last.standing == Standing::Open || number.wrapping_sub(last.newest) <= RECENT {
-                true if digest == frame.digest => Shares::IdAndBytes,
-                true => Shares::Id,
-                false => Shares::Nothing,
-            };
+        let shares = match last.standing == ReplyStatus::Open
+            || number.wrapping_sub(last.newest) <= RECENT
+        {
+            true if digest == frame.digest => Shares::IdAndBytes,
+            true => Shares::Id,
+            false => Shares::Nothing,
+        };
         last.may_be_two |= matches!(relation, Relation::Retry | Relation::Crossed)
             && matches!(style, IdStyle::Opening | IdStyle::Reused)
             && header.number == last.newest
-            && (last.standing != Standing::Missed
+            && (last.standing != ReplyStatus::Missed
                 || frame.came_by.since(last.came_by) < TIMEOUT_MIN);
         let mut room = 0;
         match relation {
@@ -313,7 +315,7 @@ impl Pairing {
             }
             Relation::Retry if self.is_broken => {}
             Relation::Retry => {
-                (last.standing, last.is_ignored) = (Standing::Open, false);
+                (last.standing, last.is_ignored) = (ReplyStatus::Open, false);
                 (last.newest, last.pending) = (number, last.pending + 1);
                 (last.came_from, last.came_by) = (frame.came_from, frame.came_by);
                 return (style, FrameRole::Retry(header.number));
@@ -326,7 +328,7 @@ impl Pairing {
                 }
             }
             Relation::New if last.has_reply() => self.may_be_behind |= header.number != last.newest,
-            Relation::New => (last.standing, self.may_be_behind) = (Standing::Missed, true),
+            Relation::New => (last.standing, self.may_be_behind) = (ReplyStatus::Missed, true),
         }
         match self.begin_request(ring, frame, shares, room) {
             // Remembering a broadcast's id would hide the request that lacks a reply.
@@ -339,7 +341,7 @@ impl Pairing {
         }
     }
 
-    fn relate(&self, ring: &Ring, frame: &NewFrame, entry: &Entry) -> Relation {
+    fn relate(&self, ring: &FrameRing, frame: &NewFrame, entry: &FrameEntry) -> Relation {
         let (last, is_equal) = (entry.request(), frame.digest == entry.digest);
         let may_be_resend = frame.is_write && frame.id.is_some_and(|id| !self.ids.is_next(id));
         if last.has_reply() {
@@ -348,7 +350,7 @@ impl Pairing {
                 && !frame.is_broadcast
                 && entry.style == IdStyle::Counting;
             return match last.standing {
-                Standing::Refused => Relation::Ambiguous,
+                ReplyStatus::Refused => Relation::Ambiguous,
                 _ if is_equal && last.crossed > 0 => Relation::Crossed,
                 _ if is_resend && last.may_have_run && !was_rejected(ring, entry) => {
                     Relation::Resend
@@ -369,7 +371,7 @@ impl Pairing {
         // in RTU it awaits only its newest reply, and gets no other.
         let (lacks_id, is_rtu) = (!entry.has_own_id(), frame.id.is_none());
         let is_spent = match last.standing {
-            Standing::Open => {
+            ReplyStatus::Open => {
                 last.is_write && (frame.follows_loss || !is_rtu && may_follow_timeout)
             }
             _ => !is_rtu && !last.is_ignored,
@@ -379,15 +381,15 @@ impl Pairing {
             _ if is_retry => Relation::Retry,
             _ if last.may_be_two => Relation::Ambiguous,
             _ if is_rtu => Relation::New,
-            Standing::Open if !may_follow_timeout && !self.may_be_behind => Relation::Pipelined,
-            Standing::Missed if !may_be_pipelined && !may_be_on_a_timer => Relation::New,
+            ReplyStatus::Open if !may_follow_timeout && !self.may_be_behind => Relation::Pipelined,
+            ReplyStatus::Missed if !may_be_pipelined && !may_be_on_a_timer => Relation::New,
             _ => Relation::Ambiguous,
         }
     }
 
     /// Has a request overtaken by what lies unread under its id, unless its answer does for all that.
     #[cold]
-    fn mind_unread(&self, first: &mut Entry, is_answer: bool, unread: UnreadFrames) {
+    fn mind_unread(&self, first: &mut FrameEntry, is_answer: bool, unread: UnreadFrames) {
         let has_own_id = first.has_own_id();
         let request = first.request_mut();
         let does_for_all = is_answer && request.is_one_command;
@@ -398,21 +400,21 @@ impl Pairing {
             || unread.equal > 0 && !covers_retries
             || unread.has_partial && !(does_for_all && request.is_counted)
         {
-            request.standing = Standing::Overtaken;
+            request.standing = ReplyStatus::Overtaken;
         } else {
             request.crossed = unread.equal;
         }
     }
 
     /// Ends a try without a reply. If it was the last hope of a pipeline's request, the pairing breaks.
-    fn end_try(&mut self, ring: &mut Ring, first: usize) {
+    fn end_try(&mut self, ring: &mut FrameRing, first: usize) {
         let (_, last) = self.pipeline_around(ring, first);
-        let Entry { header, style, .. } = ring[first];
+        let FrameEntry { header, style, .. } = ring[first];
         let request = ring[first].request_mut();
         request.pending -= 1;
         match request.standing {
-            Standing::Open if request.pending == 0 => request.standing = Standing::Missed,
-            Standing::Overtaken => {}
+            ReplyStatus::Open if request.pending == 0 => request.standing = ReplyStatus::Missed,
+            ReplyStatus::Overtaken => {}
             _ => return,
         }
         if self.goes_by_order && (last != first || !style.has_ids()) {
@@ -422,57 +424,60 @@ impl Pairing {
     }
 
     /// Whether a request is behind an open one under its id, and the place of the last under it.
-    fn pipeline_around(&self, ring: &Ring, first: usize) -> (bool, usize) {
+    fn pipeline_around(&self, ring: &FrameRing, first: usize) -> (bool, usize) {
         if !self.goes_by_order {
             return (false, first);
         }
         let id = ring[first].header.transaction;
         let ahead = requests(ring, ..first).rfind(|it| it.header.transaction == id);
         let last = newest_under(ring, id).expect("it has that id itself");
-        (ahead.is_some_and(|it| it.request().standing == Standing::Open), last)
+        (ahead.is_some_and(|it| it.request().standing == ReplyStatus::Open), last)
     }
 }
 
 /// The first tries in a part of the ring.
-fn requests(ring: &Ring, part: impl RangeBounds<usize>) -> impl DoubleEndedIterator<Item = &Entry> {
+fn requests(
+    ring: &FrameRing,
+    part: impl RangeBounds<usize>,
+) -> impl DoubleEndedIterator<Item = &FrameEntry> {
     ring.entries().range(part).filter(|it| it.request.is_some())
 }
 
 /// The place of the first try of the frame at `place`, unless that frame can get no reply.
-fn first_try(ring: &Ring, place: usize) -> Option<usize> {
+fn first_try(ring: &FrameRing, place: usize) -> Option<usize> {
     let entry = &ring[place];
     let first = if entry.request.is_some() { place } else { ring.place_of(entry.first_try)? };
     ring[first].request.as_ref().is_some_and(|it| it.pending > 0).then_some(first)
 }
 
-fn newest_under(ring: &Ring, id: u16) -> Option<usize> {
+fn newest_under(ring: &FrameRing, id: u16) -> Option<usize> {
     ring.entries().iter().rposition(|it| it.header.transaction == id && it.request.is_some())
 }
 
 /// The place of the newest request under an id. A short counter that comes round is no retry.
-fn last_under(ring: &Ring, id: u16, is_next: bool) -> Option<usize> {
+fn last_under(ring: &FrameRing, id: u16, is_next: bool) -> Option<usize> {
     let place = newest_under(ring, id)?;
     let it = ring[place].request();
-    let is_past = is_next && it.standing != Standing::Open && ring.age(it.newest) > RECENT;
+    let is_past = is_next && it.standing != ReplyStatus::Open && ring.age(it.newest) > RECENT;
     (!is_past && !it.is_forgotten(ring.next_number())).then_some(place)
 }
 
 /// The place of the last reply that has left under an id.
-pub(crate) fn last_reply(ring: &Ring, id: u16) -> Option<usize> {
+pub(crate) fn last_reply(ring: &FrameRing, id: u16) -> Option<usize> {
     ring.entries().iter().rposition(|it| it.header.transaction == id && it.has_replied)
 }
 
 /// Whether the controller has rejected the last write under this one's id.
-fn was_rejected(ring: &Ring, entry: &Entry) -> bool {
+fn was_rejected(ring: &FrameRing, entry: &FrameEntry) -> bool {
     let reply = last_reply(ring, entry.header.transaction);
     reply.and_then(|it| Exception::of_reply(&ring[it].pdu)).is_some_and(Exception::is_rejection)
 }
 
 /// Whether a request's refusal could be taken to speak for an equal one that may run or have run: an
 /// earlier one without a reply under another id, or a later one under the same.
-fn has_other_try(ring: &Ring, first: usize) -> bool {
-    let Entry { header, digest, style, .. } = ring[first];
-    let may_run = |it: &&Entry| {
+fn has_other_try(ring: &FrameRing, first: usize) -> bool {
+    let FrameEntry { header, digest, style, .. } = ring[first];
+    let may_run = |it: &&FrameEntry| {
         it.digest == digest && (it.request().may_have_run || it.request().pending > 0)
     };
     let earlier = requests(ring, ..first).rfind(may_run);
@@ -482,13 +487,13 @@ fn has_other_try(ring: &Ring, first: usize) -> bool {
 }
 
 /// Has no request under this id get a reply, from the place `from` on.
-fn miss_all(ring: &mut Ring, id: u16, from: usize) {
+fn miss_all(ring: &mut FrameRing, id: u16, from: usize) {
     for place in from..ring.entries().len() {
         if ring[place].header.transaction == id
-            && let Some(Request { standing: standing @ Standing::Open, .. }) =
+            && let Some(Request { standing: standing @ ReplyStatus::Open, .. }) =
                 &mut ring[place].request
         {
-            *standing = Standing::Missed;
+            *standing = ReplyStatus::Missed;
         }
     }
 }
@@ -498,13 +503,13 @@ pub(crate) fn digest(unit: u8, pdu: &[u8]) -> u64 {
     FixedState::default().hash_one((unit, pdu))
 }
 
-impl Entry {
+impl FrameEntry {
     /// Whether no later frame can depend on it.
     pub(crate) fn is_forgotten(&self, next: u32) -> bool {
         match (&self.state, &self.request) {
-            (State::Settled, Some(request)) => request.is_forgotten(next),
+            (FrameState::Settled, Some(request)) => request.is_forgotten(next),
             // A retry may hold its request's reply.
-            (State::Settled, None) => {
+            (FrameState::Settled, None) => {
                 !self.has_replied || next.wrapping_sub(self.header.number) > RETRIED_WITHIN
             }
             _ => false,
@@ -532,7 +537,7 @@ impl Entry {
 
 impl Request {
     fn has_reply(&self) -> bool {
-        matches!(self.standing, Standing::Replied | Standing::Refused)
+        matches!(self.standing, ReplyStatus::Replied | ReplyStatus::Refused)
     }
 
     /// A station that goes by order may await a reply to each of two equal frames.
@@ -541,7 +546,7 @@ impl Request {
     }
 
     fn is_forgotten(&self, next: u32) -> bool {
-        let kept_for = if self.standing == Standing::Replied { RECENT } else { RETRIED_WITHIN };
+        let kept_for = if self.standing == ReplyStatus::Replied { RECENT } else { RETRIED_WITHIN };
         self.pending == 0 && self.crossed == 0 && next.wrapping_sub(self.newest) > kept_for
     }
 }

@@ -17,7 +17,7 @@ const COUNT_AFTER: Duration = KEEPALIVE_INTERVAL.checked_div(2).unwrap();
 /// Leaves the station a tenth of the interval to answer the kernel's probe.
 const ANSWER_DUE: Duration = KEEPALIVE_INTERVAL.saturating_mul(11).checked_div(10).unwrap();
 
-pub(crate) struct Presence {
+pub(crate) struct Reachability {
     /// The station was in reach no earlier than this.
     heard_at: Instant,
     hearing: Hearing,
@@ -35,7 +35,7 @@ enum Hearing {
     Shown,
 }
 
-impl Presence {
+impl Reachability {
     pub(crate) fn new(heard_at: Instant) -> Self {
         Self { heard_at, hearing: Hearing::Unknown, has_missed: false }
     }

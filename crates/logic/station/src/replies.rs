@@ -7,7 +7,7 @@ use std::io;
 use qgate_modbus::Frame;
 use qgate_types::{Delivery, Instant, Pdu};
 
-use crate::entry::{Entry, Phase, State, Told};
+use crate::entry::{FrameEntry, FrameState, Phase, Told};
 use crate::input::Framing;
 use crate::pairing::{ReplyRuling, UnreadFrames, digest, last_reply};
 use crate::{Header, LateAt, Session, Socket};
@@ -76,7 +76,7 @@ impl Session {
 
     /// Gives a resend the reply that the entry at `place` has had.
     pub(crate) fn replay(&mut self, now: Instant, place: usize) {
-        let Entry { header: Header { transaction, unit, .. }, ref pdu, .. } = self.ring[place];
+        let FrameEntry { header: Header { transaction, unit, .. }, ref pdu, .. } = self.ring[place];
         Framing::Mbap.encode(Frame { transaction, unit, pdu }, &mut self.output.unsent);
         self.output.must_send = true;
         self.evidence.handle_replied(now, self.freshness.patience());
@@ -86,7 +86,7 @@ impl Session {
     /// gave no answer.
     pub(crate) fn end_in_silence(&mut self, place: usize, is_ignored: bool) {
         self.note_silence(place, is_ignored);
-        self.ring.set(place, State::Settled);
+        self.ring.set(place, FrameState::Settled);
     }
 
     pub(crate) fn note_silence(&mut self, place: usize, is_ignored: bool) {
@@ -99,7 +99,8 @@ impl Session {
         self.evidence.mind_earlier_close(&mut self.ring, now, socket);
         let (mut answered, mut unread) = (self.ring.cursor(Phase::Answered), None);
         while let Some(place) = answered.next(&self.ring) {
-            let Entry { header, late_at, state: State::Answered(told), .. } = self.ring[place]
+            let FrameEntry { header, late_at, state: FrameState::Answered(told), .. } =
+                self.ring[place]
             else {
                 unreachable!("it's in that phase");
             };
@@ -150,7 +151,7 @@ impl Session {
     /// Settles a request whose reply, if it has left, is no write's answer.
     fn end_unanswered(&mut self, place: usize) {
         self.evidence.judge(&mut self.ring, place, Delivery::Undelivered);
-        self.ring.set(place, State::Settled);
+        self.ring.set(place, FrameState::Settled);
     }
 
     #[cold]
@@ -172,7 +173,7 @@ impl Session {
     fn note_leaving(&mut self, now: Instant, oldest: u32, from: u64) {
         let len = self.ring.entries().len();
         for place in len.saturating_sub(self.ring.age(oldest) as usize)..len {
-            if let State::Sent(answer) = &mut self.ring[place].state
+            if let FrameState::Sent(answer) = &mut self.ring[place].state
                 && from < answer.bytes.end
             {
                 answer.left_at = now;

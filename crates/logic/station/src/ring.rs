@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use crate::entry::{Entry, Phase, State};
+use crate::entry::{FrameEntry, FrameState, Phase};
 
 /// Room for so many entries is kept after a flood.
 const ROOM_KEPT: usize = 64;
 
 #[derive(Debug, Default)]
-pub(crate) struct Ring {
-    entries: VecDeque<Entry>,
+pub(crate) struct FrameRing {
+    entries: VecDeque<FrameEntry>,
     /// The number of the next frame. Numbers wrap, and are only compared by their ages.
     next: u32,
     /// How many entries have left the front, modulo 2³².
@@ -26,7 +26,7 @@ pub(crate) struct Ring {
 #[derive(Clone, Copy, Debug, Default)]
 struct Occupancy {
     count: u32,
-    /// The place of the first, plus [`Ring::popped`]. It isn't kept for settled entries.
+    /// The place of the first, plus [`FrameRing::popped`]. It isn't kept for settled entries.
     first: u32,
 }
 
@@ -37,9 +37,9 @@ pub(crate) struct Cursor {
     left: u32,
 }
 
-impl Ring {
+impl FrameRing {
     /// A ring whose next frame has this number. The `entries` must be older, and in order.
-    pub(crate) fn with(entries: Vec<Entry>, next: u32) -> Self {
+    pub(crate) fn with(entries: Vec<FrameEntry>, next: u32) -> Self {
         let mut ring = Self { entries: entries.into(), next, ..Self::default() };
         ring.recount();
         ring
@@ -54,12 +54,12 @@ impl Ring {
         self.next.wrapping_sub(number)
     }
 
-    pub(crate) fn entries(&self) -> &VecDeque<Entry> {
+    pub(crate) fn entries(&self) -> &VecDeque<FrameEntry> {
         &self.entries
     }
 
     /// Adds the next frame, and gives its place. Earlier places may change.
-    pub(crate) fn push(&mut self, entry: Entry) -> usize {
+    pub(crate) fn push(&mut self, entry: FrameEntry) -> usize {
         self.next = self.next.wrapping_add(1);
         let next = self.next;
         while self.entries.pop_front_if(|it| it.is_forgotten(next)).is_some() {
@@ -75,7 +75,7 @@ impl Ring {
     }
 
     /// Takes an entry a step further.
-    pub(crate) fn set(&mut self, place: usize, state: State) {
+    pub(crate) fn set(&mut self, place: usize, state: FrameState) {
         let (from, to) = (self.entries[place].state.phase(), state.phase());
         assert!(from.leads_to(to), "no request goes from {from:?} to {to:?}");
         self.entries[place].state = state;
@@ -122,7 +122,12 @@ impl Ring {
     }
 
     /// Changes the data of the oldest entries in a phase, up to `limit` of them.
-    pub(crate) fn amend(&mut self, phase: Phase, limit: usize, mut change: impl FnMut(&mut Entry)) {
+    pub(crate) fn amend(
+        &mut self,
+        phase: Phase,
+        limit: usize,
+        mut change: impl FnMut(&mut FrameEntry),
+    ) {
         let mut cursor = self.cursor(phase);
         for _ in 0..limit {
             let Some(place) = cursor.next(self) else { return };
@@ -173,7 +178,7 @@ impl Ring {
 }
 
 impl Cursor {
-    pub(crate) fn next(&mut self, ring: &Ring) -> Option<usize> {
+    pub(crate) fn next(&mut self, ring: &FrameRing) -> Option<usize> {
         self.left = self.left.checked_sub(1)?;
         while ring[self.place].state.phase() != self.phase {
             self.place += 1;
@@ -183,16 +188,16 @@ impl Cursor {
     }
 }
 
-impl Index<usize> for Ring {
-    type Output = Entry;
+impl Index<usize> for FrameRing {
+    type Output = FrameEntry;
 
-    fn index(&self, place: usize) -> &Entry {
+    fn index(&self, place: usize) -> &FrameEntry {
         &self.entries[place]
     }
 }
 
-impl IndexMut<usize> for Ring {
-    fn index_mut(&mut self, place: usize) -> &mut Entry {
+impl IndexMut<usize> for FrameRing {
+    fn index_mut(&mut self, place: usize) -> &mut FrameEntry {
         &mut self.entries[place]
     }
 }

@@ -13,9 +13,9 @@ use crate::deliveries::DeliveryEvidence;
 use crate::entry::{Phase, Told};
 use crate::input::Input;
 use crate::pairing::Pairing;
-use crate::presence::Presence;
+use crate::presence::Reachability;
 use crate::replies::Output;
-use crate::ring::Ring;
+use crate::ring::FrameRing;
 use crate::{Freshness, Header, ReadError, Socket, TcpState, Verdict};
 
 /// A connection isn't read while this many of its requests are open, and its writes then age.
@@ -32,11 +32,11 @@ pub struct Session {
     pub defers_polls: bool,
     pub(crate) settings: Settings,
     pub(crate) input: Input,
-    pub(crate) ring: Ring,
+    pub(crate) ring: FrameRing,
     pub(crate) output: Output,
     pub(crate) pairing: Pairing,
     pub(crate) evidence: DeliveryEvidence,
-    pub(crate) presence: Presence,
+    pub(crate) presence: Reachability,
     /// When it began, which may have been on another node.
     pub(crate) opened_at: Instant,
     /// When a request last came.
@@ -100,11 +100,11 @@ impl Session {
             defers_polls: false,
             settings,
             input: Input::new(empty_at),
-            ring: Ring::default(),
+            ring: FrameRing::default(),
             output: Output::default(),
             pairing: Pairing::default(),
             evidence,
-            presence: Presence::new(empty_at.instant),
+            presence: Reachability::new(empty_at.instant),
             opened_at: now - state.since_sent,
             active_at: empty_at.instant,
             answered_at: Instant::default(),

@@ -14,13 +14,13 @@ use qgate_types::{Delivery, Instant, Now, Pdu, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{
-    Effect, Entry, OpenPoll, Phase, SentAnswer, State, Told, Unjudged, WaitingWrite,
+    FrameEntry, FrameState, OpenPoll, Phase, SentAnswer, Told, Unjudged, WaitingWrite, WriteEffect,
 };
 use crate::ids::Ids;
 use crate::input::SavedInput;
-use crate::pairing::{Pairing, Request, Standing};
-use crate::presence::Presence;
-use crate::ring::Ring;
+use crate::pairing::{Pairing, ReplyStatus, Request};
+use crate::presence::Reachability;
+use crate::ring::FrameRing;
 use crate::{Access, Admitted, Header, LateAt, Session, Socket, Way, WriteTerms};
 
 /// Nanoseconds after the snapshot, unless it's never.
@@ -81,7 +81,7 @@ struct SavedEntry {
 
 #[derive(Debug, Serialize, Deserialize)]
 struct SavedRequest {
-    standing: Standing,
+    standing: ReplyStatus,
     newest: u32,
     came: [Offset; 2],
     pending: u16,
@@ -143,7 +143,7 @@ impl Session {
         &mut self,
         now: Instant,
         socket: &mut impl Socket,
-        is_needed: impl Fn(&Entry) -> bool,
+        is_needed: impl Fn(&FrameEntry) -> bool,
         carries_on: bool,
     ) -> Snapshot {
         let Self { ring, output, pairing, evidence, .. } = &*self;
@@ -193,7 +193,7 @@ impl Session {
             (unacknowledged as u64, saved.ids);
         self.input.restore(now, saved.input, moment);
         let entries = saved.entries.into_iter().map(|it| it.restore(now.instant, moment, sent));
-        self.ring = Ring::with(entries.collect(), saved.next_number);
+        self.ring = FrameRing::with(entries.collect(), saved.next_number);
         (self.output.sent, self.output.unsent) = (sent, saved.unsent);
         self.output.leaving_from = self.ring.entries().front().map(|it| it.header.number);
         for (number, transaction, unit, pdu) in saved.late_replies {
@@ -214,7 +214,7 @@ impl Session {
         self.has_written = saved.has_written;
         self.opened_at = moment.restore(saved.opened_at);
         self.answered_at = moment.restore(saved.answered_at);
-        self.presence = Presence::resumed(at - saved.silence);
+        self.presence = Reachability::resumed(at - saved.silence);
         self.freshness.resume(saved.round_trip, saved.answers_probes);
         self.send_soon();
         Ok(())
@@ -241,7 +241,7 @@ impl SavedSession {
     }
 }
 
-impl Entry {
+impl FrameEntry {
     fn save(&self, moment: Moment, sent: u64, carries_on: bool) -> SavedEntry {
         let Header { number, transaction, unit } = self.header;
         // Of all the replies that have left, only a write's is ever given again.
@@ -281,10 +281,10 @@ impl Entry {
 }
 
 impl SavedEntry {
-    fn restore(self, now: Instant, moment: Moment, sent: u64) -> Entry {
+    fn restore(self, now: Instant, moment: Moment, sent: u64) -> FrameEntry {
         let ((number, transaction, unit), (late_at, is_excusable)) = (self.header, self.late_at);
         let [came_from, came_at] = self.came.map(|it| moment.restore(it));
-        Entry {
+        FrameEntry {
             header: Header { number, transaction, unit },
             style: self.style,
             digest: self.digest,
@@ -330,10 +330,10 @@ impl SavedRequest {
     }
 }
 
-impl State {
+impl FrameState {
     fn save(&self, moment: Moment, sent: u64) -> SavedState {
         let admitted = |it: Admitted| (moment.save(it.at), it.ahead);
-        let released = |it: Effect, admitted| SavedState::ReleasedWrite {
+        let released = |it: WriteEffect, admitted| SavedState::ReleasedWrite {
             ends: [it.deadline, it.times_out_at].map(|it| moment.save(it)),
             has_passed: it.has_passed,
             admitted,
@@ -372,19 +372,19 @@ impl State {
 }
 
 impl SavedState {
-    fn restore(self, now: Instant, moment: Moment, sent: u64) -> State {
+    fn restore(self, now: Instant, moment: Moment, sent: u64) -> FrameState {
         let restore = |(at, ahead)| Admitted { at: moment.restore(at), ahead };
         match self {
             Self::Poll { is_released, meaning, flags } => {
                 let [came_alone, is_followed, was_stranded, has_waited_in_vain] = flags;
                 let it =
                     OpenPoll { meaning, came_alone, is_followed, was_stranded, has_waited_in_vain };
-                if is_released { State::ReleasedPoll(it) } else { State::WaitingPoll(it) }
+                if is_released { FrameState::ReleasedPoll(it) } else { FrameState::WaitingPoll(it) }
             }
-            Self::LostPoll => State::LostPoll,
+            Self::LostPoll => FrameState::LostPoll,
             Self::WaitingWrite(
                 it @ SavedWrite { access, is_reported, is_stale, runs_once, .. },
-            ) => State::WaitingWrite(WaitingWrite {
+            ) => FrameState::WaitingWrite(WaitingWrite {
                 terms: WriteTerms { access, is_reported, is_stale, runs_once },
                 way: Way { device: it.way.0, meaning: it.way.1, epoch: it.way.2 },
                 arrival: Now {
@@ -401,15 +401,15 @@ impl SavedState {
             }),
             Self::ReleasedWrite { ends, has_passed, admitted } => {
                 let [deadline, times_out_at] = ends.map(|it| moment.restore(it));
-                let effect = Effect { deadline, times_out_at, has_passed };
-                admitted.map_or(State::WriteInDoubt(effect), |it| {
-                    State::ProposedWrite(effect, restore(it))
+                let effect = WriteEffect { deadline, times_out_at, has_passed };
+                admitted.map_or(FrameState::WriteInDoubt(effect), |it| {
+                    FrameState::ProposedWrite(effect, restore(it))
                 })
             }
-            Self::Answered(told) => State::Answered(told),
+            Self::Answered(told) => FrameState::Answered(told),
             // The new socket has counted none of the time for which the answer went unacknowledged.
             Self::Sent { bytes: [start, end], answered_at, awaits_request } => {
-                State::Sent(SentAnswer {
+                FrameState::Sent(SentAnswer {
                     bytes: sent.saturating_add_signed(start)..sent.saturating_add_signed(end),
                     answered_at: moment.restore(answered_at),
                     left_at: now,
@@ -417,7 +417,7 @@ impl SavedState {
                     busy: Duration::ZERO,
                 })
             }
-            Self::Settled => State::Settled,
+            Self::Settled => FrameState::Settled,
         }
     }
 }

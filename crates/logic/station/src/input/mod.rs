@@ -15,7 +15,7 @@ pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
 pub use self::framing::{BadFraming, ReadError};
 use self::padding::{PADDING_MAX, Padding};
-use self::passage::Passage;
+use self::passage::CarriedInput;
 pub(crate) use self::passage::SavedInput;
 use crate::{Received, Settings, Socket};
 
@@ -37,7 +37,7 @@ const UNCERTAINTY_MIN: Duration = Duration::from_millis(50);
 pub struct Scratch(Box<[u8]>);
 
 pub(crate) struct Input {
-    state: State,
+    state: InputState,
     /// The station has sent a FIN or a reset, perhaps behind bytes that are still to be read.
     pub(crate) hung_up: bool,
     /// Absent until the first bytes have shown it.
@@ -53,7 +53,7 @@ pub(crate) struct Input {
     kept: Option<Box<Piece>>,
     padding: Padding,
     /// Set around a move between nodes.
-    passage: Option<Box<Passage>>,
+    passage: Option<Box<CarriedInput>>,
 }
 
 /// What a read has brought, as far as it hasn't been split into frames.
@@ -74,7 +74,7 @@ pub(crate) struct Dated<'a> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum State {
+enum InputState {
     Empty,
     Readable,
     /// Nothing more will be read.
@@ -101,7 +101,7 @@ impl Input {
     /// For a socket that can have received nothing before `empty_at`.
     pub(crate) fn new(empty_at: Now) -> Self {
         Self {
-            state: State::Readable,
+            state: InputState::Readable,
             hung_up: false,
             framing: None,
             empty_at,
@@ -116,7 +116,7 @@ impl Input {
 
     /// Notes that something has come since `quiet_at`.
     pub(crate) fn handle_readable(&mut self, quiet_at: Now) {
-        if self.state == State::Empty && self.empty_at.instant <= quiet_at.instant {
+        if self.state == InputState::Empty && self.empty_at.instant <= quiet_at.instant {
             self.empty_at = quiet_at;
         }
         self.look_again();
@@ -124,22 +124,22 @@ impl Input {
 
     /// Has the socket read, though nothing may have come.
     pub(crate) fn look_again(&mut self) {
-        if self.state == State::Empty {
-            self.state = State::Readable;
+        if self.state == InputState::Empty {
+            self.state = InputState::Readable;
         }
     }
 
     pub(crate) fn end(&mut self) {
-        self.state = State::Ended;
+        self.state = InputState::Ended;
         (self.partial, self.kept, self.passage) = (Vec::new(), None, None);
     }
 
     pub(crate) fn is_readable(&self) -> bool {
-        self.state == State::Readable
+        self.state == InputState::Readable
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        self.state == State::Ended
+        self.state == InputState::Ended
     }
 
     /// Whether bytes have left the socket that have not been handed on.
@@ -149,7 +149,7 @@ impl Input {
 
     /// Says whether all that has come was handed on. If so, no later request can begin before now.
     pub(crate) fn cut_if_drained(&mut self) -> bool {
-        let is_drained = self.state == State::Empty && !self.has_unsplit();
+        let is_drained = self.state == InputState::Empty && !self.has_unsplit();
         if is_drained {
             self.padding.clear();
         }
@@ -165,7 +165,8 @@ impl Input {
 
     /// Ends the input if a frame has stayed unfinished for too long.
     pub(crate) fn check_partial_frame(&mut self, now: Instant) -> Result<(), ReadError> {
-        if self.state == State::Empty && now.since(self.partial_since) > PARTIAL_FRAME_TIME_MAX {
+        if self.state == InputState::Empty && now.since(self.partial_since) > PARTIAL_FRAME_TIME_MAX
+        {
             let error = self.explain_partial_frame();
             self.end();
             return Err(error);
@@ -195,7 +196,7 @@ impl Input {
         };
         let Some(piece @ Piece { received, .. }) = piece else { return Ok(None) };
         if received.len == 0 {
-            (self.hung_up, self.state) = (true, State::Ended);
+            (self.hung_up, self.state) = (true, InputState::Ended);
             let is_whole = self.partial.is_empty();
             return if is_whole { Ok(None) } else { Err(self.explain_partial_frame()) };
         }
@@ -232,7 +233,7 @@ impl Input {
         // A short read empties a stream socket, which saves the call that would say so.
         let is_empty = piece.is_none_or(|it| (1..buffer.len()).contains(&it.len) && !self.hung_up);
         if is_empty {
-            (self.state, self.empty_at, self.counted) = (State::Empty, now, None);
+            (self.state, self.empty_at, self.counted) = (InputState::Empty, now, None);
         } else if let Some(piece) = piece {
             self.count_rest(now, socket, piece.len);
         }

@@ -10,7 +10,7 @@ use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, RETRY_GAP};
 use serde::{Deserialize, Serialize};
 
 use super::padding::SavedPadding;
-use super::{Framing, Input, Piece, READ_BYTES_MAX, State};
+use super::{Framing, Input, InputState, Piece, READ_BYTES_MAX};
 use crate::snapshot::Moment;
 use crate::{Position, Received, Socket};
 
@@ -20,16 +20,16 @@ const TIMES_BYTES: usize = 24;
 const STRAGGLING_TIME_MAX: Duration = RETRY_GAP.saturating_mul(2);
 
 #[derive(Default)]
-pub(super) struct Passage {
+pub(super) struct CarriedInput {
     /// What has been read from a socket and not yet split.
     held: VecDeque<(Piece, Vec<u8>)>,
     /// Set on the new node.
-    stragglers: Option<Stragglers>,
+    stragglers: Option<ExpectedBytes>,
 }
 
 /// The bytes that reached the former node after the snapshot. They come through the new socket,
 /// where they look fresh.
-struct Stragglers {
+struct ExpectedBytes {
     expected_until: Instant,
     /// How many bytes the new socket has given.
     read: u64,
@@ -52,7 +52,7 @@ impl Input {
     pub(crate) fn hold(&mut self, now: Now, socket: &mut impl Socket) -> io::Result<()> {
         let mut size: usize = self.held().map(|(it, _)| it.len + TIMES_BYTES).sum();
         let mut buffer = [0; READ_BYTES_MAX];
-        while self.state == State::Readable && size < CARRIED_BYTES_MAX {
+        while self.state == InputState::Readable && size < CARRIED_BYTES_MAX {
             let piece = self.receive(now, socket, &mut buffer)?;
             self.hung_up |= piece.is_some_and(|it| it.len == 0);
             let Some(piece) = piece.filter(|it| it.len > 0) else { break };
@@ -125,9 +125,9 @@ impl Input {
             (Piece { len, empty_at: now.back_at(at - empty), received, has_moved: true }, bytes)
         };
         let expected_until = now.instant + STRAGGLING_TIME_MAX;
-        self.passage = Some(Box::new(Passage {
+        self.passage = Some(Box::new(CarriedInput {
             held: saved.pieces.into_iter().map(piece).collect(),
-            stragglers: Some(Stragglers { expected_until, read: 0, end: 0, unread: None }),
+            stragglers: Some(ExpectedBytes { expected_until, read: 0, end: 0, unread: None }),
         }));
         (self.framing, self.padding) = (saved.framing, saved.padding.restore(moment));
     }
@@ -146,9 +146,9 @@ impl Input {
     /// Forgets a move that is over. If bytes that the former node acknowledged have still not come,
     /// they never will, and the input ends.
     pub(crate) fn end_passage(&mut self, now: Instant, socket: &mut impl Socket) {
-        let is_over = |it: &Stragglers| now >= it.expected_until;
+        let is_over = |it: &ExpectedBytes| now >= it.expected_until;
         let over = self.passage.take_if(|it| {
-            self.state == State::Empty
+            self.state == InputState::Empty
                 && it.held.is_empty()
                 && it.stragglers.as_ref().is_none_or(is_over)
         });
@@ -179,7 +179,7 @@ impl SavedInput {
     }
 }
 
-impl Passage {
+impl CarriedInput {
     /// Takes the first piece that is held.
     pub(super) fn pop(&mut self, buffer: &mut [u8]) -> Option<Piece> {
         let (piece, bytes) = self.held.pop_front()?;
@@ -196,7 +196,7 @@ impl Passage {
     /// Corrects the times of a piece from the socket. Whatever has waited behind stragglers gets
     /// their deadline too, until the socket `is_empty`.
     pub(super) fn backdate(&mut self, piece: Option<&mut Piece>, is_empty: bool) {
-        let Some(Stragglers { read, end, unread, .. }) = &mut self.stragglers else { return };
+        let Some(ExpectedBytes { read, end, unread, .. }) = &mut self.stragglers else { return };
         let are_stragglers = read < end;
         *read += piece.as_ref().map_or(0, |it| it.len as u64);
         if let Some((piece, at)) = piece.zip(*unread) {
