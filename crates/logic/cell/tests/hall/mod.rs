@@ -215,23 +215,20 @@ impl Hall {
     fn handle_events(&mut self, node: usize) {
         let (engine, now, is_mute) = (&mut self.engines[node], self.now, self.is_mute);
         while let Some(event) = engine.poll_event() {
-            match event {
-                Event::Attend(controller) => {
-                    let sockets = self.sockets.entry((node, controller)).or_insert_with(|| {
-                        let mut sockets = InstantDevice::default();
-                        let settings =
-                            qgate_config::Controller { max_in_flight: 4, ..Default::default() };
-                        engine.set_line(controller, settings, &mut sockets);
-                        sockets
-                    });
-                    (sockets.now, sockets.is_mute) = (now.instant, is_mute);
+            if let Event::Attend(controller) = event {
+                let sockets = self.sockets.entry((node, controller)).or_insert_with(|| {
+                    let mut sockets = InstantDevice::default();
+                    let settings =
+                        qgate_config::Controller { max_in_flight: 4, ..Default::default() };
+                    engine.set_line(controller, settings, &mut sockets);
+                    sockets
+                });
+                (sockets.now, sockets.is_mute) = (now.instant, is_mute);
+                engine.drive(now, controller, sockets);
+                while sockets.take_news() {
+                    engine.handle_ready(controller, (SocketId::WRITES, is_mute));
                     engine.drive(now, controller, sockets);
-                    while sockets.take_news() {
-                        engine.handle_ready(controller, (SocketId::WRITES, is_mute));
-                        engine.drive(now, controller, sockets);
-                    }
                 }
-                _ => {}
             }
         }
     }
