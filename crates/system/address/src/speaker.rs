@@ -492,7 +492,8 @@ impl Speaker {
             None if isolated_by.is_some() && readiness >= Readiness::Ready => Side::Isolated,
             None => Side::Unknown,
         };
-        let demand = self.askers.demand().max(self.finding.map(|it| it.demand).unwrap_or_default());
+        // A question from before a cut must not hide that a search has failed.
+        let demand = self.finding.map_or_else(|| self.askers.demand(), |it| it.demand);
         let standing = Standing { readiness, tenure, repairs_sockets, demand, side };
         let sighting = self.sighting.filter(|it| it.1 || self.stranger.is_some());
         State { standing, trouble, isolated_by, stranger_heard_at: sighting.map(|it| it.0) }

@@ -184,6 +184,8 @@ fn a_search_shows_for_a_second_whether_a_host_answers_and_takes_few_packets() {
         network.run(2);
         [0, 1, 2].map(|node| network.state(node).standing.demand)
     };
+    let question = Arp { sender: STATION, ..Arp::probe(STATION_MAC, ADDRESS, None) };
+    network.nodes[0].handle_broadcast(network.now, FRONT, question);
     (network.deaf[0], network.mute[1]) = (true, true);
     assert_eq!(seek(&mut network, STATION), [Demand::None, Demand::None, Demand::Insistent]);
     network.run(1000);
