@@ -53,7 +53,9 @@ impl Floating {
     ) {
         let former = self.recalls.silence.take();
         let may_leave = self.is_claimed() && self.standing.readiness == Readiness::Ready;
-        let Some(since) = self.silent_since(silent).filter(|_| may_leave) else { return };
+        // Stations that it still hears may have given up meanwhile, and can't connect again.
+        let ended = former.filter(|_| self.own.stations.is_empty()).map(|it| it.since);
+        let Some(since) = self.silent_since(silent).or(ended).filter(|_| may_leave) else { return };
         if is_unreached(peers.host) {
             self.recalls.is_abandoned = true;
             return;
