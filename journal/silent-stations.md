@@ -18,7 +18,21 @@ Only the last was built.
 One host is evidence enough for all addresses, since an address whose stations are all silent serves nobody, and a needless move costs it only a reset. A node sends four such probes a second at most. It reuses the flag by which a peer already drew an address, so the protocol gained one message.
 
 ## Figures
-FIGURES
+These are single runs of a debug build on a very busy machine.
+
+| | before | now |
+| --- | --- | --- |
+| Until one connected station is served again, with a second for its own attempt to connect | not in 20 s | 1.0 s in ten runs of ten |
+| The same, with `station_timeout_ms = 3000` | not in 20 s | 2.0 s |
+| Writes that a hall lost when a node's packets to the stations were cut for 10 s | 28,909 with 0.6.0 | 2,326 |
+| When theirs to it were | 29,459 | 2,765 |
+| The longest gap at a controller in those two | 10 s | 847 and 1,425 ms |
+
+The simulator's cuts end within a second.
+
+## What failed
+- On real processes the first version took 1.5 s, or never acted. We blamed the budget for probes, and let one host's evidence free all of a loop's addresses. That helps, but the cause was another: a holder remembers a station's ARP question for 5 s, and that memory hid the failed search. The simulator has no such memory.
+- Where the holder still hears its stations, they reset their connections after a second. An address that hadn't moved by then had no station left to call silent, and stayed for the whole cut. Its search now goes on.
 
 ## What stays open
 A filter that passes ARP answers the holder too, and an address with one station that is still served stays where it is ([bug 1388](bugs/1388-cuts-that-stop-a-cell.md)). Stations that get no probes, over UDP or in `unprobed_hosts`, still wait for their ARP entries.

@@ -18,22 +18,25 @@ The case `cut_in_handshake_runs_abandoned`, and `no_round_trip_lets_a_write_leav
 ## Cost
 These are the writes lost of 240, with the default timeout, on a loaded machine. A quarter each came on a kept connection, first on a new one, after a pause, and after a poll.
 
-| station | before | the cap, with an early first probe | and with closer looks and retries, as now | with 1,500 ms stated |
-| --- | --- | --- | --- | --- |
-| Sleeps for 205 ms, and is awake for 20 | 0 | 0 | 0 | 0 |
-| 307 and 20 | 2 | 21 | 0 | 0 |
-| 307 and 2 | 2 | 72 | 37 | 0 |
-| 410 and 20 | 37 | 83 | 26 | 0 |
-| A round trip of 80 ms | 0 | 0 | 0 | 0 |
-| 150 ms | 0 | 18 | 17 | 0 |
-| 200 ms | 0 | 36 | 73 | 0 |
-| 250 ms | 1 | 133 | 152 | 0 |
+| station | before | the cap, with an early first probe | and with closer looks, as now | and with quicker retries | that, with 1,500 ms stated |
+| --- | --- | --- | --- | --- | --- |
+| Sleeps for 205 ms, and is awake for 20 | 0 | 0 | 0 | 0 | 0 |
+| 307 and 20 | 2 | 21 | 5 | 0 | 0 |
+| 307 and 2 | 2 | 72 | 59 | 37 | 0 |
+| 410 and 20 | 37 | 83 | 64 | 26 | 0 |
+| A round trip of 80 ms | 0 | 0 | 4 | 0 | 0 |
+| 150 ms | 0 | 18 | 12 | 17 | 0 |
+| 200 ms | 0 | 36 | 49 | 73 | 0 |
+| 250 ms | 1 | 133 | 156 | 152 | 0 |
+
+Each column is one run, and the third had the busiest machine.
 
 `status` names each such host, with both `station_timeout_ms` and `unprobed_hosts`. The manual already asked for fifteen round trips in the timeout.
 
 ## Attempts
 - A slow handshake may be a sleep, and the station is awake just after it. So the first probe now goes at once. That alone wasn't enough: the node looked for the answer only a whole handshake later. It now looks every 25 ms while a probe is open.
+- Retries within 110 ms, whatever the round trip, served the dozing panels better. But twelve connections over 19,200 bit/s then filled their link in four runs of ten, against none of twenty without, so we took them out.
 - We expected probes back to back to carry a station that is 200 ms away. They don't. By reading, each reply's acknowledgement makes the count of answers fall one behind.
 - A cap at the timeout itself would have let a write in at 499 ms, and sent it up to a deadline later. It wasn't built.
 
-Two cases had relied on the allowance. `planned_stop_drops_distant_writes` now states its stations' 5 s. `many_probes_fill_slow_link` still measures the probes under the default timeout, and then states one before it writes. Without that it lost writes in three runs of four.
+Two cases had relied on the allowance. `planned_stop_drops_distant_writes` now states its stations' 5 s. `many_probes_fill_slow_link` still measures the probes under the default timeout, where its writes were now often lost. `probes_cost_slow_link_writes` has those writes, under the same limit of 640 ms as before and with twenty connections for twelve.

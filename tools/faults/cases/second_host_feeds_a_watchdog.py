@@ -45,5 +45,5 @@ def run(trigger: bool) -> None:
     is_served = within(30, lambda: Station(gate, source=SCREEN).ask(write(next(values), 9), 1))
     verdict(
         too_soon or not stopped or not is_served,
-        f"stopped too soon: {too_soon}, stopped: {stopped}, served again: {is_served}",
+        f"stopped too soon: {too_soon}, stopped: {stopped}, served again: {bool(is_served)}",
     )

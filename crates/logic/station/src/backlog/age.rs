@@ -193,7 +193,9 @@ impl Age {
     pub fn due_at(&self) -> Instant {
         let usual = self.clear_at + self.interval();
         let at = match self.has_answered() {
-            true => (usual + self.round_trip).min(self.doubt_at() - 2 * self.round_trip),
+            true => {
+                (usual + self.round_trip).min(self.doubt_at() - self.round_trip - self.limit() / 10)
+            }
             // A slow handshake may have been a sleep, and the station is awake just after it.
             false => usual - self.round_trip,
         };
@@ -341,8 +343,7 @@ impl Age {
             _ if is_gone => self.interval(),
             _ => self.limit() / 10,
         };
-        let wait = 2 * self.round_trip;
-        self.probes.sent_at + gap + if is_gone { wait } else { wait.min(self.limit() / 4) }
+        self.probes.sent_at + gap + 2 * self.round_trip
     }
 
     /// A time before which the station can't have sent the newest segment since the last look.
