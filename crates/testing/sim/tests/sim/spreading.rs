@@ -134,7 +134,7 @@ fn a_node_that_comes_back_gets_its_work_again_unnoticed() {
 }
 
 #[test]
-fn a_hall_spreads_in_a_flood_one_move_at_a_time() {
+fn a_hall_spreads_in_a_flood_one_cell_at_a_time() {
     let settings = Settings {
         cells: 21,
         controllers_per_cell: 4,
@@ -151,7 +151,13 @@ fn a_hall_spreads_in_a_flood_one_move_at_a_time() {
     let history = &passes(hall.world);
     assert_unnoticed(history, &span);
     assert_moved_once(history, &span, 7 * 5);
-    let mut times = Vec::from_iter(moves(history, &span).into_values().flatten());
+    // A cell's lead is one step, and its addresses are another, which begins with the first of them.
+    let mut steps = BTreeMap::new();
+    for ((cell, what), times) in moves(history, &span) {
+        let began = steps.entry((cell, what == "lead")).or_insert(times[0]);
+        *began = times[0].min(*began);
+    }
+    let mut times = Vec::from_iter(steps.into_values());
     times.sort();
     // Each of the three nodes sets its own pace.
     assert!(times.windows(4).all(|it| it[3] - it[0] >= ms(25)), "{times:?}");
