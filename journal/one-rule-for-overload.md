@@ -1,5 +1,7 @@
 # One rule for overload
 
+**Replaced.** [Deferring polls](deferred-polls.md) has replaced this rule for polls, and no connection is set aside any more.
+
 ## The problem
 
 A node had two ways to shed requests, a cap for each port and a yield to the scheduler. None of them saw the time that a write spends waiting for a core,

@@ -1,5 +1,7 @@
 # The polls that a last node lost
 
+**Replaced.** No poll is refused for load since [polls are deferred](deferred-polls.md), so this exception is gone.
+
 ## Problem
 When two nodes failed under 16,600 writes and as many polls a second, the last was said to leave 1.5 to 3.6% of its polls unanswered during their absence. The benchmark's own figure for that said 0.00%.
 

@@ -10,7 +10,7 @@ In 32 seeds of the simulator, the last refusal came 316 to 414 ms after a flood 
 It wasn't traced. It is no regression: the same 32 seeds took 314 to 418 ms on 0.6.0, and five missed the 400.
 
 ## Fix
-None. It costs availability only.
+It went with [the new rule for overload](../deferred-polls.md), which sets no connection aside. We didn't trace which part of that ended it.
 
 ## Test
-`refusals_end_within_400_ms_of_a_flood_of_connections` is an expected failure over 128 seeds. The test beside it holds one seed to 500 ms.
+`refusals_end_within_400_ms_of_a_flood_of_connections` holds 128 seeds to that limit.
