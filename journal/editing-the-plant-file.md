@@ -29,7 +29,8 @@ A row for a controller that exists still changes it, in place, and the command n
 | Reads through the gate | `deadline_ms`. They include the queue, so `doctor` used to pass every such controller until it had lost writes. Now the quickest counts, unless the leader's longest answer was shorter. |
 | The leader's diagnosis | Each clause that says `set key = value` with no "if" or "or", unless the link loses packets or the leader runs another file. |
 
-The first version went by the shorter of the leader's last two answers. A station's request comes at any point of a scan, so of 32 controllers with a scan of 60 ms, one got half the deadline and one got none. Only reads that follow each other take a whole scan.
+The first version went by the shorter of the leader's last two answers. A station's request comes at any point of a scan, so of 32 controllers with a scan of 60 ms, one got half the deadline and one got none. Only reads that follow each other take a whole scan. With those, all 32 got the same deadline, and two more runs changed nothing.
+With a scan of 15 ms and three screens on a busy machine, two runs changed nothing and a third gave 2 of 32 a deadline of 150 ms. So a controller near the limit can still cross it from one run to the next.
 
 Reading the diagnosis as text is the weak part. A typed cure for each trouble would be better, and was left out because that file was being rebuilt.
 

@@ -27,6 +27,13 @@ All nodes shared one machine, whose load average was 130 on 32 cores. Searches a
 | 24% | Writing the plant out, twice for its fingerprint and once for a file | The console's fingerprint waits until a page asks, and the controllers' defaults are made once. |
 | 25% | Opening each cell's chain twice, for the notes about its rules | Nothing. The length of the signed part is at hand, but an equal, earlier note beyond it would pass for the new one. |
 
+The first two went in together, so their gains by themselves are known only from that profile. These are three applies of each debug build, on 380 cells:
+
+| | a node's supervisor, ms of CPU | the command's user time, s | wall time, s |
+| --- | --- | --- | --- |
+| Before | 338, 355, 371 | 0.78, 0.83, 0.79 | 6.4, 7.3, 9.0 |
+| After | 221, 232, 246 | 0.58, 0.60, 0.63 | 5.9, 5.5, 5.6 |
+
 ## What is left
 
 - A search for the plant's newest 100 writes gets 100 from every cell. Asking for a few first would save most of that.
