@@ -80,7 +80,8 @@ fn imported(path: &Path, list: &str) -> PlantFiles {
 #[test]
 fn only_the_lines_of_the_settings_change_however_the_file_was_saved() {
     let utf16 = |text: &str| Vec::from_iter(format!("\u{feff}{text}").encode_utf16());
-    let ways: [&dyn Fn(&str) -> Vec<u8>; 6] = [
+    type Way<'a> = &'a dyn Fn(&str) -> Vec<u8>;
+    let ways: [Way<'_>; 6] = [
         &|text| text.into(),
         &|text| format!("\u{feff}{}", text.replace('\n', "\r\n")).into(),
         &|text| text.chars().map(|latin_1| latin_1 as u8).collect(),
