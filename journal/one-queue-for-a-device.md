@@ -8,7 +8,7 @@ A design review followed one poll and one write through 0.6.0. At the device's e
 - About fifty places in 13 files asked which codec the line had.
 - A lone poll ran 1,493 lines of this crate, out of 5,248 in all. Most of them found that there was no debt, shift, probe or trouble.
 
-The aims were one value for a device, one entry for a request, about 500 lines run, and 1,200 fewer lines of code, with no change of rule. **The first two were met, and the last two were missed.**
+The aims were one value for a device, one entry for a request, about 500 lines run, and 1,200 fewer lines of code, with no change of rule. **The first two were met, the third is uncounted, and the last was missed by far.**
 
 ## The types
 
@@ -43,7 +43,7 @@ One callback is left, since the boot memo must have a write before it leaves.
 
 A steady connection doesn't work out its timers. It keeps to a simple time before which none can be due, which is at most 11 ms after a send with the default deadline. That costs a device which takes longer one more wake-up and a review for each request. Lines by UDP, or with `gap_ms` or `keep_alive_ms`, used to count as steady and no longer do.
 
-The risk is a part whose state changes without clearing the flag. For one run, an assertion repeated the review's whole test after every steady drive. It held in the line's 268 tests, the simulator's scripts and 10,000 seeds. It isn't kept, since debug builds are those whose lines are counted.
+The risk is a part whose state changes without clearing the flag. For one run, an assertion repeated the review's whole test after every steady drive. It held in the line's 268 tests, the simulator's scripts and 9,000 seeds. It isn't kept, since debug builds are those whose lines are counted.
 
 ## The line's tests
 They ran against a scripted first-come queue, and now run against the real one. That let 243 of 265 pass at once. The rest had rested on the script:
@@ -52,7 +52,24 @@ They ran against a scripted first-come queue, and now run against the real one. 
 - Some count what the line sends by itself, whereas the queue asks for a probe after an unanswered write. The rig's `forgets_holds` turns that off. With those probes, a scanning device under Nagle's rule left 1.1% of its writes unconfirmed at 1% loss, which is over that test's limit. So the floods measure the line alone, as before, and a real node does a little worse than they say.
 - The screens' tests need the writers to have been silent. The rig tells the queue so.
 
-Two of them were red for 25 minutes, since the quick profile skips all tests whose names begin with `model::`, and I took its pass for theirs.
+Two of them were red for 26 minutes, since the quick profile skips all tests whose names begin with `model::`, and I took its pass for theirs.
 
 ## What it cost
-The crate grew by about 750 lines, and the cell, the shard and the sockets lost about 170.
+**The code grew.** The crate has about 700 more lines, and the cell, the shard and the sockets lost about 170 by this change. My guess that a border of plain data would be smaller than a trait was wrong: each callback became a field or an event with its comment, and a match that handles it. The tests of a steady line are new too. Most of the crate is rules for quirks, and none of those could go.
+
+**The border alone saved no line run.** After that step a lone poll ran 1,522 lines of this crate, against 1,493. The steady line came later, and I didn't count its lines or time it.
+
+**The census** is of 1,500 seeds in each of six modes. The later build has other changes to the request path too, and any change gives a seed another course.
+
+| | before | after |
+| --- | --- | --- |
+| Seeds that failed | 7 | 4 |
+| Commands that ran | 454,386 | 457,265 |
+| Polls lost to a fault | 13,268 | 13,422 |
+| Polls lost to a busy controller | 15,441 | 16,464 |
+| Polls lost to a leaving node | 2,228 | 2,593 |
+| Holds after a broadcast | 27 | 52 |
+| Polls that may have been one answer behind | 170 | 50 |
+| All excuses | 120,632 | 121,077 |
+
+The four are `--slow` seeds that recover too slowly, and they failed before as well.

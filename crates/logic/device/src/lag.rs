@@ -12,9 +12,8 @@ const QUICK_ANSWERS_MIN: u8 = 16;
 /// The times of one controller's latest writes.
 #[derive(Default)]
 pub struct Lag {
-    permits_out: u32,
     /// When it was last given a write while it had none, or ended one.
-    busy_since: Instant,
+    pub(crate) busy_since: Instant,
     /// How many writes in a row it has answered sooner than a successor would cut them off.
     quick_answers: u8,
     /// When its last write had arrived at the gate, and when that ended.
@@ -24,17 +23,6 @@ pub struct Lag {
 }
 
 impl Lag {
-    pub(crate) fn is_busy(&self) -> bool {
-        self.permits_out > 0
-    }
-
-    pub(crate) fn note_start(&mut self, now: Instant) {
-        if !self.is_busy() {
-            self.busy_since = now;
-        }
-        self.permits_out += 1;
-    }
-
     pub(crate) fn note_end(
         &mut self,
         now: Instant,
@@ -42,8 +30,7 @@ impl Lag {
         arrival: Instant,
         result: WriteResult<'_>,
     ) {
-        (self.permits_out, self.busy_since, self.last) =
-            (self.permits_out - 1, now, (arrival, now));
+        (self.busy_since, self.last) = (now, (arrival, now));
         self.quick_answers = match result {
             WriteResult::NotSent(_) => self.quick_answers,
             WriteResult::Answered { sent_at, .. } => {
@@ -53,11 +40,6 @@ impl Lag {
             }
             WriteResult::Delivered { .. } | WriteResult::Unknown => 0,
         };
-    }
-
-    /// Whether it has been at one write since `time`.
-    pub fn is_busy_since(&self, time: Instant) -> bool {
-        self.is_busy() && self.busy_since <= time
     }
 
     /// Whether it has shown itself to be quick.

@@ -161,7 +161,7 @@ impl Replica {
             overlap: lease + drift(lease),
             ..CellDetails::default()
         };
-        if !gate.controllers()[slot].needs_owed_writes() {
+        if !gate.controllers()[slot].may_lack_ids() {
             return details;
         }
         // The controller may have had another name.

@@ -1,6 +1,7 @@
 //! All that a cell keeps of one device.
 //!
-//! This file follows a request from the queue to its end. `drops` ends those that can't be sent,
+//! This file follows a request from the queue to its end, and `line` has the ways to drive it.
+//! `drops` ends those that can't be sent,
 //! and `follow_ups` keeps the way back for the answer that follows exception 5.
 
 mod drops;
@@ -9,11 +10,11 @@ mod follow_ups;
 use std::time::Duration;
 
 use qgate_chain::{Answer, DropReason, Hash, Outcome, WriteRef};
-use qgate_config::Controller;
 use qgate_consensus::micros;
 use qgate_types::{Instant, SOURCE_PORTS, Timing, WriteSource};
 
 use self::follow_ups::WayBack;
+use crate::Sockets;
 use crate::acknowledged::Acknowledged;
 use crate::border::{CellState, DeviceOutput, EndedWrite, PollEnd, Reading, RequestEvent};
 use crate::config::ControllerConfig;
@@ -25,12 +26,12 @@ use crate::reach::Reach;
 use crate::request::{Accepts, Asker, Dispatch, Permit, Poll, RequestId, WriteResult};
 use crate::traffic::Traffic;
 use crate::work::{Clock, WorkClock};
-use crate::{Report, SocketId, Sockets};
 
 /// One device's queue, its holds and its connections.
 ///
 /// [Drive](Self::drive) it whenever its queue [has news](Queue::has_news), after a change of its
 /// settings or of its cell's state, after news of a socket, and at [`Self::wake_at`].
+#[derive(Default)]
 pub struct Device {
     /// Its settings. Change them with [`Self::configure`].
     pub config: ControllerConfig,
@@ -51,11 +52,11 @@ pub struct Device {
     /// Whether this node should hold a connection to it.
     pub is_wanted: bool,
     /// There is one while it has sockets. A drive takes it out, so that the line can borrow the rest.
-    line: Option<Box<Line>>,
+    pub(crate) line: Option<Box<Line>>,
     pub(crate) work: WorkClock,
     source_port: u16,
     /// Its line has yet to hear whether its past is known.
-    has_new_line: bool,
+    pub(crate) has_new_line: bool,
     acknowledged: Acknowledged<WayBack>,
     /// The last term in which this node has led.
     led_in: u64,
@@ -76,23 +77,7 @@ pub struct Drive<'a> {
 impl Device {
     /// A device without requests, sockets or a place.
     pub fn new(config: ControllerConfig) -> Self {
-        Self {
-            source_port: source_port_of(&config),
-            config,
-            queue: Queue::default(),
-            holds: Holds::default(),
-            reach: Reach::default(),
-            lag: Lag::default(),
-            traffic: Traffic::default(),
-            same_port_from: 0,
-            place: None,
-            is_wanted: false,
-            line: None,
-            work: WorkClock::default(),
-            has_new_line: false,
-            acknowledged: Acknowledged::default(),
-            led_in: 0,
-        }
+        Self { source_port: source_port_of(&config), config, ..Self::default() }
     }
 
     /// Takes new settings and a new place, at a time when the log has `log_len` records.
@@ -101,73 +86,6 @@ impl Device {
             (self.same_port_from, self.source_port) = (log_len, source_port_of(&config));
         }
         (self.config, self.place) = (config, Some(place));
-    }
-
-    /// Whether it has been given a line, and so sockets.
-    pub fn has_line(&self) -> bool {
-        self.line.is_some()
-    }
-
-    /// Gives it a line, which must ask for the reads that an earlier one may not have seen answered.
-    pub fn open_line(&mut self, settings: Controller, sockets: &mut dyn Sockets) {
-        assert!(self.line.is_none(), "an earlier line would keep its requests");
-        self.line = Some(Box::new(Line::new(settings, sockets)));
-        self.holds.handle_elected();
-        self.has_new_line = true;
-    }
-
-    /// Changes the line's settings. If that concerns it, it finishes its requests and connects anew.
-    pub fn reconfigure_line(&mut self, settings: Controller) {
-        self.line.as_mut().expect("it has been opened").reconfigure(settings);
-    }
-
-    /// Resets every connection at once, and ends every request in flight.
-    pub fn close_line(&mut self, drive: Drive<'_>) {
-        self.line.take().expect("it has been opened").close(self, drive);
-    }
-
-    /// Notes that a socket has had its handshake, or bytes, or perhaps its end.
-    pub fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
-        self.line.as_mut().expect("it has sockets").handle_ready(socket, is_ending);
-    }
-
-    /// Only takes the replies on the connection for writes. Says whether that has left nothing to
-    /// do, so that the socket's news needs no [drive](Self::drive).
-    pub fn receive(&mut self, drive: Drive<'_>) -> bool {
-        self.with_line(|line, device| line.receive(device, drive))
-    }
-
-    /// Does all that can be done now: takes replies, ends requests, connects and sends. Says whether it
-    /// has finished, and has not stopped at a [handshake](crate::LineEvent::Handshake).
-    #[must_use]
-    pub fn drive(&mut self, drive: Drive<'_>) -> bool {
-        self.with_line(|line, device| line.drive(device, drive))
-    }
-
-    /// When to drive it if nothing else happens first.
-    pub fn wake_at(&self) -> Instant {
-        self.line.as_ref().map_or(Instant::NEVER, |it| it.wake_at)
-    }
-
-    /// Whether the next drive may look at [`CellState::details`].
-    pub fn needs_details(&self) -> bool {
-        self.line.as_ref().is_some_and(|it| it.may_lack_ids() || it.may_have_name())
-    }
-
-    /// Whether it may look at the units that owe writes, which only replies without ids call for.
-    pub fn needs_owed_writes(&self) -> bool {
-        self.line.as_ref().is_some_and(|it| it.may_lack_ids())
-    }
-
-    /// How many polls and `committed` writes wait only because its connection for writes is full.
-    pub fn backlog(&self, committed: u64) -> usize {
-        let is_full = !self.queue.is_empty() && self.line.as_ref().is_some_and(|it| it.is_full());
-        if is_full { self.queue.ready_requests(committed) } else { 0 }
-    }
-
-    /// Its line's state, diagnosis and counts.
-    pub fn report(&self, now: Instant) -> Report {
-        self.line.as_ref().map(|it| it.report(now)).unwrap_or_default()
     }
 
     /// Notes that this node leads in `term`.
@@ -194,7 +112,12 @@ impl Device {
 
     /// Whether a write of this process is in flight.
     pub fn is_sending(&self) -> bool {
-        self.lag.is_busy()
+        self.queue.writes_in_flight() > 0
+    }
+
+    /// Whether it has been at one write since `time`.
+    pub fn is_busy_since(&self, time: Instant) -> bool {
+        self.is_sending() && self.lag.busy_since <= time
     }
 
     /// Whether its line is in working order. While it is, a request waits only for what it would
@@ -269,8 +192,8 @@ impl Device {
         let barrier = self.queue.barrier(now, &timing, quorum, &self.holds);
         let dispatch =
             self.queue.next(&Readiness { now, timing, quorum, barrier, read_when_held }, accepts);
-        if let Some(Dispatch::Write(_)) = &dispatch {
-            self.lag.note_start(now);
+        if matches!(dispatch, Some(Dispatch::Write(_))) && self.queue.writes_in_flight() == 1 {
+            self.lag.busy_since = now;
         }
         // That time is the gate's, even if the device answers polls meanwhile.
         let is_withheld = (barrier.is_some() || source == WriteSource::Pending)
@@ -383,13 +306,6 @@ impl Device {
             let worked = *self.work.withheld_since.insert(self.work.read(clock));
             self.queue.discount_writes(worked - since, worked);
         }
-    }
-
-    fn with_line<T>(&mut self, act: impl FnOnce(&mut Line, &mut Self) -> T) -> T {
-        let mut line = self.line.take().expect("only a device with sockets is driven");
-        let result = act(&mut line, self);
-        self.line = Some(line);
-        result
     }
 }
 

@@ -62,8 +62,7 @@ use crate::{Device, Drive};
 pub(crate) struct Line {
     profile: Profile,
     connections: Connections,
-    /// When to drive it if nothing else happens first.
-    pub(crate) wake_at: Instant,
+    wake_at: Instant,
 }
 
 /// All of a line that [`Step`] doesn't borrow.
@@ -89,13 +88,18 @@ struct Connections {
     mode: ChannelMode,
 }
 
-impl Line {
-    /// An idle line.
-    pub(crate) fn new(settings: Controller, sockets: &mut dyn Sockets) -> Self {
+impl Device {
+    /// Whether it has been given a line, and so sockets.
+    pub fn has_line(&self) -> bool {
+        self.line.is_some()
+    }
+
+    /// Gives it a line, which must ask for the reads that an earlier one may not have seen answered.
+    pub fn open_line(&mut self, settings: Controller, sockets: &mut dyn Sockets) {
         sockets.configure(&settings);
         let connections = Connections {
             writes: Channel::new(SocketId::WRITES),
-            polls: Pollers::new(),
+            polls: Pollers::default(),
             readers: Readers::new(),
             onlookers: Onlookers::new(),
             ping: Dialer::new(SocketId::PING),
@@ -109,71 +113,113 @@ impl Line {
             workload: Workload::default(),
             mode: ChannelMode::Rest,
         };
-        let profile = Profile::new(settings);
-        Self { profile, connections, wake_at: Instant::default() }
+        let line =
+            Line { profile: Profile::new(settings), connections, wake_at: Instant::default() };
+        assert!(
+            self.line.replace(Box::new(line)).is_none(),
+            "an earlier line would keep its requests"
+        );
+        self.holds.handle_elected();
+        self.has_new_line = true;
     }
 
-    /// Notes that a socket has bytes to read, or that its stream has ended or failed.
-    pub(crate) fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
+    /// Resets every connection at once, and ends every request in flight.
+    pub fn close_line(&mut self, drive: Drive<'_>) {
+        let Line { profile, connections, .. } = &mut *self.line.take().expect("it has been opened");
+        connections.close_all(&mut Step::new(drive, self, profile));
+    }
+
+    /// Notes that a socket has had its handshake, or bytes, or perhaps its end.
+    pub fn handle_ready(&mut self, socket: SocketId, is_ending: bool) {
+        let connections = &mut self.line.as_mut().expect("it has sockets").connections;
         let found = match socket {
-            SocketId::WRITES => self.connections.writes.connection.as_deref_mut(),
-            _ => self.connections.open_mut().find(|open| open.stream.socket == socket),
+            SocketId::WRITES => connections.writes.connection.as_deref_mut(),
+            _ => connections.open_mut().find(|open| open.stream.socket == socket),
         };
         found.into_iter().for_each(|connection| connection.handle_ready(is_ending));
     }
 
-    /// Only reads the connection for writes. Says whether that has left nothing to do.
-    pub(crate) fn receive(&mut self, device: &mut Device, drive: Drive<'_>) -> bool {
-        let step = &mut Step::new(drive, device, &mut self.profile);
-        self.connections.writes.receive(step);
-        let is_done = step.device.is_idle() && self.connections.writes.idle_since() == step.now;
-        let wake_at = is_done.then(|| self.connections.stay_steady(step)).flatten();
-        wake_at.inspect(|&at| self.wake_at = at).is_some()
+    /// Only takes the replies on the connection for writes. Says whether that has left nothing to
+    /// do, so that the socket's news needs no [drive](Self::drive).
+    pub fn receive(&mut self, drive: Drive<'_>) -> bool {
+        self.with_line(drive, |connections, step| {
+            connections.writes.receive(step);
+            let is_done = step.device.is_idle() && connections.writes.idle_since() == step.now;
+            is_done.then(|| connections.stay_steady(step))?
+        })
     }
 
-    pub(crate) fn drive(&mut self, device: &mut Device, drive: Drive<'_>) -> bool {
-        let step = &mut Step::new(drive, device, &mut self.profile);
-        self.wake_at = self.connections.drive(step);
-        !step.output.has_handshake()
+    /// Does all that can be done now: takes replies, ends requests, connects and sends. Says whether it
+    /// has finished, and has not stopped at a [handshake](crate::LineEvent::Handshake).
+    #[must_use]
+    pub fn drive(&mut self, drive: Drive<'_>) -> bool {
+        self.with_line(drive, |connections, step| {
+            Some(connections.drive(step)).filter(|_| !step.output.has_handshake())
+        })
     }
 
-    /// Resets every connection at once, and gives back every request in flight.
-    pub(crate) fn close(&mut self, device: &mut Device, drive: Drive<'_>) {
-        self.connections.close_all(&mut Step::new(drive, device, &mut self.profile));
+    /// When to drive it if nothing else happens first.
+    pub fn wake_at(&self) -> Instant {
+        self.line.as_ref().map_or(Instant::NEVER, |it| it.wake_at)
     }
 
-    /// Whether it lacks ids, or may after new settings.
-    pub(crate) fn may_lack_ids(&self) -> bool {
-        !self.profile.has_ids() || self.connections.new_settings.is_some()
+    /// Whether the next drive may look at [`CellState::details`](crate::CellState::details).
+    pub fn needs_details(&self) -> bool {
+        self.may_lack_ids()
+            || self.line.as_ref().is_some_and(|it| it.connections.aim.look_up_at != Instant::NEVER)
     }
 
-    /// Whether it may have a host name.
-    pub(crate) fn may_have_name(&self) -> bool {
-        self.connections.aim.look_up_at != Instant::NEVER
+    /// Whether its replies lack ids, or may after new settings.
+    pub fn may_lack_ids(&self) -> bool {
+        self.line
+            .as_ref()
+            .is_some_and(|it| !it.profile.has_ids() || it.connections.new_settings.is_some())
     }
 
-    /// Whether the connection for writes must have an answer before it takes another request.
-    pub(crate) fn is_full(&self) -> bool {
-        let connection = self.connections.writes.connection.as_ref();
-        connection.is_some_and(|it| it.flights().count() >= self.profile.settings.max_in_flight)
+    /// How many polls and `committed` writes wait only because its connection for writes is full.
+    pub fn backlog(&self, committed: u64) -> usize {
+        let Some(line) = self.line.as_ref().filter(|_| !self.queue.is_empty()) else { return 0 };
+        let in_flight = line.connections.writes.connection.iter().flat_map(|it| it.flights());
+        let is_full = in_flight.count() >= line.profile.settings.max_in_flight;
+        if is_full { self.queue.ready_requests(committed) } else { 0 }
+    }
+
+    /// Its line's state, diagnosis and counts.
+    pub fn report(&self, now: Instant) -> Report {
+        self.line.as_ref().map(|it| it.report(now)).unwrap_or_default()
     }
 
     /// Changes the settings. If that concerns the line, it finishes its requests and connects anew.
-    pub(crate) fn reconfigure(&mut self, settings: Controller) {
-        if settings.commanded_by != self.profile.settings.commanded_by {
-            self.profile.health.hung_up_at = None;
+    pub fn reconfigure_line(&mut self, settings: Controller) {
+        let Line { profile, connections, wake_at } =
+            &mut **self.line.as_mut().expect("it has been opened");
+        if settings.commanded_by != profile.settings.commanded_by {
+            profile.health.hung_up_at = None;
         }
         // A new connection can trip the device's watchdog.
-        if is_same_line(&self.profile.settings, &settings) {
-            self.profile.settings.clone_from(&settings);
+        if is_same_line(&profile.settings, &settings) {
+            profile.settings.clone_from(&settings);
         }
-        self.connections.new_settings =
-            (settings != self.profile.settings).then(|| Box::new(settings));
-        (self.wake_at, self.profile.is_steady) = (Instant::default(), false);
+        connections.new_settings = (settings != profile.settings).then(|| Box::new(settings));
+        (*wake_at, profile.is_steady) = (Instant::default(), false);
     }
 
-    /// The line's state, diagnosis and counts.
-    pub(crate) fn report(&self, now: Instant) -> Report {
+    /// Runs `act`, which says when the line is next due if it has finished. Says whether it has.
+    fn with_line(
+        &mut self,
+        drive: Drive<'_>,
+        act: impl FnOnce(&mut Connections, &mut Step<'_>) -> Option<Instant>,
+    ) -> bool {
+        let mut line = self.line.take().expect("only a device with sockets is driven");
+        let wake_at = act(&mut line.connections, &mut Step::new(drive, self, &mut line.profile));
+        line.wake_at = wake_at.unwrap_or_default();
+        self.line = Some(line);
+        wake_at.is_some()
+    }
+}
+
+impl Line {
+    fn report(&self, now: Instant) -> Report {
         let Connections { is_wanted, is_alone, is_released, reached, writes, .. } =
             &self.connections;
         let state = match reached {

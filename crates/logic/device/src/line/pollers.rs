@@ -22,6 +22,7 @@ const IDLE_MAX: Duration = RETEST_AFTER.saturating_mul(30);
 /// A connection that can't be had for this long is given up. It's soon, because polls wait for it.
 const DIAL_TIME_MAX: Duration = HANDSHAKE_WAIT;
 
+#[derive(Default)]
 pub(crate) struct Pollers {
     pub(crate) pollers: Vec<Poller>,
     /// No connection is added before this, because the last one failed.
@@ -39,10 +40,6 @@ pub(crate) struct Poller {
 }
 
 impl Pollers {
-    pub(crate) fn new() -> Self {
-        Self { pollers: Vec::new(), grow_at: Instant::default(), served_at_failure: 0, failures: 0 }
-    }
-
     /// Whether polls have, or are about to get, connections of their own. They wait for none to settle.
     pub(crate) fn take_polls(&self, step: &Step<'_>) -> bool {
         let (now, settle) = (step.now, step.settings().settle);

@@ -175,6 +175,10 @@ impl Queue {
         self.writes.first()
     }
 
+    pub(crate) fn writes_in_flight(&self) -> usize {
+        self.writes.in_flight().len()
+    }
+
     pub(crate) fn waiting_writes(&self) -> usize {
         self.writes.len()
     }

@@ -42,6 +42,7 @@ pub(super) struct Gap {
 }
 
 /// Reads to send again, in their first order.
+#[derive(Default)]
 pub(super) struct Repeats {
     reads: VecDeque<Job>,
     /// How many have come since one last left. Those that are left over from then follow them.
@@ -51,10 +52,6 @@ pub(super) struct Repeats {
 }
 
 impl Repeats {
-    pub(super) fn new() -> Self {
-        Self { reads: VecDeque::new(), fresh: 0, rounds: 0 }
-    }
-
     pub(super) fn is_empty(&self) -> bool {
         self.reads.is_empty()
     }

@@ -149,7 +149,7 @@ impl DeviceConnection {
             shift: Shift::No,
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
-            repeats: Repeats::new(),
+            repeats: Repeats::default(),
         }
     }
 

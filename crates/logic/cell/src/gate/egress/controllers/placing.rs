@@ -141,7 +141,7 @@ impl Controllers {
         let mut open = listed.filter(|it| it.queue.has_writes() || it.is_sending());
         open.any(|it| {
             let longest = now - it.config.timing().bearable_hold();
-            it.lag.is_busy_since(leaving.map_or(longest, |at| at.max(longest))) || self.is_slow(it)
+            it.is_busy_since(leaving.map_or(longest, |at| at.max(longest))) || self.is_slow(it)
         })
     }
 
@@ -149,7 +149,7 @@ impl Controllers {
     pub(crate) fn have_long_write(&self, now: Instant) -> bool {
         self.slots.iter().filter(|it| !it.reach.is_down()).any(|it| {
             it.lag.was_long() && (it.is_sending() || it.queue.has_writes())
-                || it.lag.is_busy_since(now - DELAY_MAX / 2)
+                || it.is_busy_since(now - DELAY_MAX / 2)
         })
     }
 
