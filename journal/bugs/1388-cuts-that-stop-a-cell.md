@@ -11,6 +11,7 @@ No node has evidence that stations are trying and failing, since silence is also
 
 ## Fix
 A holder gives its address up on [the evidence of ARP](../asking-in-vain.md). One behind a filter that passes ARP still keeps it, and so does one that some other station reaches.
+One whose stations are connected now [asks its peers at once](../silent-stations.md).
 
 ## Test
 `an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address`, `unheard_holder_keeps_address` and `old_answer_keeps_address`, all failed before the fix. So did `probeless_station_keeps_address`.
