@@ -29,4 +29,5 @@ impl<J: Journal> Engine<J> {
 #[test]
 fn messages_keep_their_bytes() {
     qgate_examples::freeze_postcard!("message", crate::wire::Message<'_>);
+    qgate_examples::freeze_postcard!("proposal", crate::wire::Proposal<'_>);
 }
