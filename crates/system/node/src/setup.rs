@@ -222,18 +222,14 @@ impl Setup {
         };
         let contested: BTreeSet<_> =
             plant.cells_of(&name).map(|it| it.name.clone()).filter(is_contested).collect();
-        let marks = Marks::of(&plant, keys.plant_id(), &name).path;
-        let needs_consent = !(qgate_config::keys::is_administrators(&plant) && can_write(&marks));
+        let needs_consent = needs_consent(&plant, &keys, &name);
         let has_read_token = qgate_config::keys::has_stray_token(&plant);
         let (plant, served, moves) = (file.clone(), file.clone(), Vec::new());
         Self {
             name,
             fingerprint,
             has_heard_other: running.map(|it| it.has_heard_other.clone()).unwrap_or_default(),
-            confirmed_level: match running {
-                Some(running) => running.confirmed_level.clone(),
-                None => ConfirmedLevel::load(&options.data)?.into(),
-            },
+            confirmed_level: confirmed_level(options, running)?,
             revision,
             heeded: None,
             awaits_restart,
@@ -428,6 +424,19 @@ impl Setup {
         ];
         changes.into_iter().find_map(|(setting, differed)| differed.then_some(setting))
     }
+}
+
+fn confirmed_level(
+    options: &Options,
+    running: Option<&Setup>,
+) -> Result<Arc<ConfirmedLevel>, Error> {
+    let load = || ConfirmedLevel::load(&options.data).map(Arc::new);
+    running.map_or_else(load, |it| Ok(it.confirmed_level.clone()))
+}
+
+fn needs_consent(plant: &Plant, keys: &PublicKeys, node: &str) -> bool {
+    let marks = Marks::of(plant, keys.plant_id(), node).path;
+    !(qgate_config::keys::is_administrators(plant) && can_write(&marks))
 }
 
 fn can_write(file: &Path) -> bool {
