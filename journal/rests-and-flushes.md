@@ -16,7 +16,7 @@ All runs are on an idle machine with 32 cores, whose one disk the three nodes sh
 
 ## Each change by itself
 
-These ran on the old request path, three times each. The commits "Try knobs for the pace" have the switches.
+These ran on the old request path, three times each. [A patch](rests-and-flushes.patch) shows the switches.
 
 | a hall's flood | p50, ms | cores | flushes a second |
 | --- | --- | --- | --- |
