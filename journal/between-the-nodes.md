@@ -1,5 +1,7 @@
 # What passes between the nodes
 
+The second codec and the sweep's prefetching are gone: see [A turn's writes are one batch](a-turns-writes-are-one-batch.md).
+
 ## The problem
 
 The peers' packets took 13.2% of [a full node's samples](capacity.md) in user code, and the sweeps 6.8%. No function stood out, and these machines have no hardware counters. We aimed at a third of that cost.
