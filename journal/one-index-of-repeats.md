@@ -31,13 +31,16 @@ The cell put their answers together in `log_write`. A leader also folded each wr
 
 ## The comparison
 The branch `repeats-shadow` runs the old `Commands` and `Tries` beside the new index, with a plain search of the log for `Runs` and `Inherited`. It compares each verdict, each question to a node and each exception 10.
-The plan was 100,000 seeds before the switch. We switched after 3,000, since three others were waiting for the files, and the loaded machine didn't finish the rest.
+The plan was 100,000 seeds before the switch. We switched after 3,000, since three others were waiting for the files, and ran the rest afterwards.
 
 | run | seeds | result |
 | --- | --- | --- |
-| Neither forgets a settled write | 47,000 in five modes, 10,000 of them with `--repeats` | All of 15 million verdicts other than "new" were equal. |
-| Both forget | 10,000 | 87 of 3.7 million differed, by when each had compacted its list. That is [bug 2460](bugs/2460-settled-write-forgotten-too-soon.md). |
+| Neither forgets a settled write | 112,000 in five modes, 39,000 of them with `--repeats` | All of 35 million verdicts other than "new" were equal. Two further seeds differed in an admission. |
+| Both forget | 20,000 | 170 of 7 million verdicts differed, by when each had compacted its list. That is [bug 2460](bugs/2460-settled-write-forgotten-too-soon.md), which was fixed after these runs. Seven admissions differed, all in one batch of seeds. |
 | Every write passes for a datagram | 300 | Half a percent differed. The old index waited for an outcome to be logged, and the new one takes it once the leader knows it. |
+
+The two seeds are 51250, and 514056 with `--no-ids`. They differ in whether a write is withdrawn as `duplicate`, one in each direction. Both have exception 10, a restart, and a wall clock that steps by a day.
+We suppose that a restarted node dates an open try a day back, and that the two indexes give it up at different tidyings. That wasn't proved, and the seven weren't traced.
 
 The simulator has no UDP, so the rule for datagrams rests on the crate's tests and on four fault cases.
 

@@ -4,7 +4,7 @@
 A model that [ran the old indexes of repeats beside the new one](../one-index-of-repeats.md).
 
 ## How it showed
-The two gave the same verdicts while neither forgot anything. Once both did, 87 of 3.7 million verdicts differed, in both directions. No checker failed.
+The two gave the same verdicts while neither forgot anything. Once both did, 170 of 7 million verdicts differed, in both directions. No checker failed.
 
 ## Cause
 A settled write was kept for one deadline after its arrival, and then until the next compaction. But it holds back writes that came after it: those that came before it was logged, and those that are pipelined within 100 ms behind a repeat.
