@@ -156,11 +156,6 @@ impl Cover {
         self.0.0.load(Ordering::Relaxed) == route.code()
     }
 
-    /// Starts loading what [`Self::is`] reads.
-    pub fn prefetch(&self) {
-        qgate_prefetch::prefetch(&self.0.0);
-    }
-
     fn new(route: Route) -> Self {
         Self(Arc::new((route.code().into(), route.into())))
     }
