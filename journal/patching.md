@@ -10,7 +10,7 @@
 | Its log is as long as the leader's | Under load that is never so, and needs a threshold. |
 | **Its own copy has the note of its start** | That was proposed after the start, so all that was committed before is there. |
 
-A cell that has never run counts as ready, or the first `systemctl enable --now` of a new plant would hang until the third. Any other start without a quorum does wait, without a limit, and `multi-user.target` waits with it. Saying ready after some time would tell a patching tool a lie just when it matters. The unit's status line says what the node waits for.
+A cell that has never run counts as ready, or the first `systemctl enable --now` of a new plant would hang until the third. Any other start without a quorum does wait, without a limit. The machine's boot doesn't ([bug 2660](bugs/2660-waiting-node-holds-up-the-boot.md)). Saying ready after some time would tell a patching tool a lie just when it matters. The unit's status line says what the node waits for.
 
 ## Can stop
 `--can-stop` asks about the two nodes that would remain, and never about the one that stops, so a dead node can be rebooted. What the reports don't show counts against the stop.
@@ -19,4 +19,4 @@ A cell that has never run counts as ready, or the first `systemctl enable --now`
 Having `status` itself exit with 1 while a node is down was weighed. Its code means that writes arrive, and scripts rely on that.
 
 ## Cost
-Two tools that ask at the same moment can both be told yes. A node that failed to reach a controller counts as unfit for a minute. The unit was checked with `systemd-analyze`, and the messages with a socket in systemd's place, but not under a running systemd.
+Two tools that ask at the same moment can both be told yes. A node that failed to reach a controller counts as unfit for a minute. The unit was checked with `systemd-analyze`, and the messages with a socket in systemd's place, and its ordering under a running systemd with a program that never gets ready. There `systemctl reload` waited for the start to end, and `restart` and `stop` worked.

@@ -37,6 +37,7 @@ fn the_package_gates_writes_on_port_502_behind_the_fence_without_root() {
     );
 
     let unit = fs::read_to_string(rig.folder().join(unit)).unwrap();
+    assert!(unit.contains("\nDefaultDependencies=no\n"), "a node that waits holds up the boot");
     let granted = unit.lines().find_map(|line| line.strip_prefix("AmbientCapabilities=")).unwrap();
     let granted = granted.to_lowercase().replace("cap_", "+").replace(' ', ",");
     let launcher = format!(
