@@ -56,8 +56,12 @@ async function aSlowControllerIsNamedBeforeItDropsWrites(page) {
     await rows.first().locator(".badge.warning", { hasText: /^\d\d%$/ }).waitFor();
     const [slow, idle] = (await rows.allInnerTexts()).map((row) => row.split("\t"));
     assert.deepEqual([slow[0], slow[6]], [controller, "3,000 ms"]);
-    const waits = log(["--plant", plant, "--cell", cell, "--format", "jsonl"]).map((it) => it.waited_us);
-    assert.ok(waits.some((us) => `${(us / 1000).toFixed(1)} ms` === slow[5]), `no write waited for ${slow[5]}`);
+    // A wait is shown as soon as its write leaves, and logged only with the outcome.
+    const waits = () => log(["--plant", plant, "--cell", cell, "--format", "jsonl"]).map((it) => it.waited_us);
+    for (let tries = 1; !waits().some((us) => `${(us / 1000).toFixed(1)} ms` === slow[5]); tries++) {
+      assert.ok(tries < 20, `no write waited for ${slow[5]}`);
+      await page.waitForTimeout(500);
+    }
     assert.deepEqual(idle.slice(1), ["0", "0", "–", "–", "–", "1,000 ms", "–", "0", "0"]);
   } finally {
     station.destroy();

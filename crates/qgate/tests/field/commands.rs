@@ -205,14 +205,15 @@ fn doctor_writes_settings_that_survive_a_dead_unit_before_the_nodes_run_and_thro
         let file = rig.folder().join(PLANT_FILE);
         let before = format!("# Ours\n{}", fs::read_to_string(&file).unwrap());
         fs::write(&file, &before).unwrap();
+        let mut said = String::new();
         let is_tuned = || {
-            let said = String::from_utf8(rig.qgate(&words).stdout).unwrap();
+            said += str::from_utf8(&rig.qgate(&words).stdout).unwrap();
             let plant = Plant::load(&file).unwrap();
             let device = &plant.cells[0].controllers[0];
             let outlasts = [device.timeout / 2, plant.deadline_of(device) * 9 / 10];
-            outlasts.iter().all(|it| it.as_millis() >= 1200).then_some(said)
+            outlasts.iter().all(|it| it.as_millis() >= 1200).then_some(())
         };
-        let said = eventually("doctor tunes the gateway", is_tuned);
+        eventually("doctor tunes the gateway", is_tuned);
         assert!(said.contains("set   plant.toml: paint/oven: deadline_ms = "), "{said}");
         assert!(fs::read_to_string(&file).unwrap().starts_with(&before));
         // A stall of this machine may pass for a longer wait.

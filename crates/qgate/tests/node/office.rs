@@ -166,6 +166,16 @@ impl Office {
         self.rig.cluster.nodes[node].signal(Signal::HUP);
     }
 
+    /// Runs a command that a starved node may miss, until it exits with `code` and prints `words`.
+    pub(crate) fn await_end(&self, command: &str, code: i32, words: &str) -> Ran {
+        let mut last = None;
+        eventually(|| {
+            let ran = last.insert(self.qgate(command));
+            (ran.code == code && ran.out.contains(words)).then_some(()).ok_or(format!("{ran:?}"))
+        });
+        last.unwrap()
+    }
+
     /// Waits until `qgate status` exits with `code`, and its JSON is `wanted`.
     pub(crate) fn await_status(&self, code: i32, wanted: impl Fn(&Value) -> bool) {
         eventually(|| {

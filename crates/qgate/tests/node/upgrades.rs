@@ -100,7 +100,7 @@ fn the_manuals_loop_takes_a_hall_to_the_next_program_and_back() {
     office.patch_by_the_manual(RELEASED);
     assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..18));
     let folders = String::from_iter((0..3).map(|node| format!(" data/{}", office.name(node))));
-    office.qgate(&format!("verify plant.toml{folders}")).succeeds();
+    office.await_end(&format!("verify plant.toml{folders}"), 0, "Intact");
 }
 
 #[test]
@@ -118,10 +118,12 @@ fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
     for words in ["admin confirmed level 8: MOC-7", "next_level"] {
         office.await_answer(&events, 0, words);
     }
-    let (first, verify) = (office.name(0), "verify plant.toml data/");
-    office.next_program(&format!("{verify}{first} data/{last}")).succeeds();
+    let first = office.name(0);
+    office.await_answer(&format!("verify plant.toml data/{first} data/{last}"), 0, "Intact");
     // An old reader must not call the chain damaged, there or in an archive.
-    office.shell(&format!("cp -r data/{first}/history shelf && cp data/{first}/level shelf"));
+    // The running node may rename a file under one copy.
+    let copy = format!("cp -rT data/{first}/history shelf");
+    office.shell(&format!("({copy} || {copy}) && cp data/{first}/level shelf"));
     for place in [&format!("data/{first}"), "shelf"] {
         office.qgate(&format!("verify plant.toml {place}")).ends(2, "level 8 for good");
     }
