@@ -20,6 +20,8 @@ The summary of format 7 lists the bypasses that the chain has begun and not ende
 
 My first version let a node that had taken up a peer's bypass say nothing when it then saw the host itself. The same case failed once in 16 runs, as it waited for that node's note. A node now notes its own sighting as before.
 
+That version also [ended a bypass too soon](2620-a-peer-ends-a-bypass-on-an-old-answer.md).
+
 ## Test
 `lost_node_leaves_its_bypass_open` makes the other two nodes deaf to the bypass. It fails without the fix.
 

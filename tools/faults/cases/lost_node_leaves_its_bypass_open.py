@@ -1,7 +1,7 @@
 """Only one node hears a bypass, and notes it. That node is then killed (control: it stays), and the
 bypass is mended.
 
-The right result is that the other two end the lapse.
+The right result is that the other two end the lapse, and only once it is mended.
 """
 
 from ..bypass import guarded_retrofit, is_guarded_since, now
@@ -23,7 +23,8 @@ def run(trigger: bool) -> None:
     require(within(PATIENCE, lambda: noting() == {"c"}, 1), "node c is not alone in noting it")
     if trigger:
         plant.kill("c")
-    require(not is_guarded_since(plant, now()), "the lapse has ended too soon")
+    if within(5, lambda: is_guarded_since(plant, now()), 1):
+        verdict(True, "the lapse has ended before the repair")
     shell("ip link set mixer-eth0 master isolated; bridge link set dev mixer-eth0 isolated on")
     has_ended = within(PATIENCE, lambda: is_guarded_since(plant, now()), 1)
     verdict(not has_ended, f"the lapse ends with the repair: {has_ended}")

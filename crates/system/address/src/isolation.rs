@@ -2,6 +2,7 @@
 //! is not the stations'.
 
 use std::net::Ipv4Addr;
+use std::time::Instant;
 
 use crate::Trouble;
 use crate::arp::{Frame, Mac, Outbox};
@@ -14,11 +15,15 @@ pub(crate) struct Isolation {
     pub(crate) controller: Option<Mac>,
     /// While the two networks count as joined, the probes since a packet last crossed.
     joined: Option<u32>,
+    /// A peer has seen a bypass, so that answer may be out of date.
+    pub(crate) is_doubted: bool,
+    /// When the controller last answered such a doubt.
+    pub(crate) confirmed_at: Option<Instant>,
 }
 
 impl Isolation {
     pub(crate) fn new(port: IsolatedPort) -> Self {
-        Self { port, controller: None, joined: None }
+        Self { port, controller: None, joined: None, is_doubted: false, confirmed_at: None }
     }
 
     /// Notes that a packet from one of the two networks was heard on the other.
@@ -27,7 +32,10 @@ impl Isolation {
     }
 
     /// Notes an answer from a host that isn't a node, and says whether it's the first.
-    pub(crate) fn handle_answer(&mut self, mac: Mac) -> bool {
+    pub(crate) fn handle_answer(&mut self, now: Instant, mac: Mac) -> bool {
+        if !self.is_joined() && std::mem::take(&mut self.is_doubted) {
+            self.confirmed_at = Some(now);
+        }
         !self.is_joined() && self.controller.replace(mac).is_none()
     }
 

@@ -36,6 +36,7 @@ pub(crate) enum Order {
     Survey(Outlook, Sites),
     Claim { address: IpAddr, claimant: u64, claim: Claim, stations: Vec<SocketAddr> },
     Seek { address: IpAddr, host: IpAddr },
+    ConfirmIsolation(IpAddr),
     Release(BTreeSet<IpAddr>),
     Missed(BTreeSet<IpAddr>),
     Stop,
@@ -93,6 +94,7 @@ impl Responder {
                             self.speakers.seek(now, address, hop);
                         }
                     }
+                    Order::ConfirmIsolation(address) => self.speakers.doubt_isolation(address),
                     Order::Release(addresses) => self.speakers.set_released(now, addresses),
                     Order::Missed(addresses) => self.speakers.set_missed(&addresses),
                     Order::Stop => return,

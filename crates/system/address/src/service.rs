@@ -157,6 +157,11 @@ impl Addresses {
         self.shared.order(Order::Seek { address, host });
     }
 
+    /// Looks for a retrofitted controller on the isolated side again. An answer shows in its state.
+    pub fn confirm_isolation(&self, address: IpAddr) {
+        self.shared.order(Order::ConfirmIsolation(address));
+    }
+
     /// Holds no address of these cells, whatever is claimed, and takes up those of all others again.
     /// The kernel's settings stay, so a station that still comes here is refused at once.
     pub fn release<'a>(&self, cells: impl Iterator<Item = &'a Cell>) {

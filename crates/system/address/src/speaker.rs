@@ -46,6 +46,8 @@ pub struct State {
     pub trouble: Option<Trouble>,
     /// In a retrofit, the isolated interface, once the controller has answered there.
     pub isolated_by: Option<u32>,
+    /// When it last answered there after [`Addresses::confirm_isolation`](crate::Addresses::confirm_isolation).
+    pub confirmed_at: Option<Instant>,
     /// When a host that isn't a node last used it on the stations' network. One that left before
     /// the cell had the address doesn't count.
     pub stranger_heard_at: Option<Instant>,
@@ -221,7 +223,7 @@ impl Speaker {
                 return isolation.handle_crossing();
             }
             let is_answer = interface == isolated.interface && arp.sender == self.address;
-            if is_answer && !is_from_gate && isolation.handle_answer(arp.sender_mac) {
+            if is_answer && !is_from_gate && isolation.handle_answer(now, arp.sender_mac) {
                 // It must be absent from the stations' network while it's known to be running.
                 self.stranger.take_if(|stranger| stranger.id == arp.sender_mac);
                 self.probe_afresh(now);
@@ -496,7 +498,9 @@ impl Speaker {
         let demand = self.finding.map_or_else(|| self.askers.demand(), |it| it.demand);
         let standing = Standing { readiness, tenure, repairs_sockets, demand, side };
         let sighting = self.sighting.filter(|it| it.1 || self.stranger.is_some());
-        State { standing, trouble, isolated_by, stranger_heard_at: sighting.map(|it| it.0) }
+        let confirmed_at = isolation.and_then(|it| it.confirmed_at);
+        let stranger_heard_at = sighting.map(|it| it.0);
+        State { standing, trouble, isolated_by, confirmed_at, stranger_heard_at }
     }
 
     fn readiness(&self) -> Readiness {
@@ -575,9 +579,16 @@ impl Speaker {
         }
     }
 
+    /// Has its next turns probe the isolated side, until the controller answers.
+    pub(crate) fn doubt_isolation(&mut self) {
+        self.isolation.iter_mut().for_each(|it| it.is_doubted = true);
+    }
+
     /// Looks for a retrofitted controller that has yet to answer.
     fn probe_isolated(&mut self) {
-        if let Some(isolation) = self.isolation.as_mut().filter(|it| it.controller.is_none()) {
+        if let Some(isolation) = &mut self.isolation
+            && (isolation.controller.is_none() || isolation.is_doubted)
+        {
             isolation.probe(self.address, &mut self.frames);
         }
     }

@@ -128,6 +128,10 @@ impl Speakers {
         self.greetings.extend(probes.then(|| probe(link, own, (host, Mac::BROADCAST))));
     }
 
+    pub(crate) fn doubt_isolation(&mut self, address: IpAddr) {
+        self.stir(address).into_iter().for_each(Speaker::doubt_isolation);
+    }
+
     /// Notes that this process has not run for a while, and so may have missed packets.
     pub(crate) fn handle_pause(&mut self, now: Instant) {
         self.speakers.values_mut().for_each(|speaker| speaker.handle_pause(now));

@@ -20,7 +20,7 @@ use qgate_config::{Cell, Plant};
 use qgate_durable as durable;
 use qgate_history::BLOCK_RECORDS;
 
-use super::Supervisor;
+use super::{STEP_CHECK_GAP, Supervisor};
 use crate::clock;
 
 const FILE: &str = "guarded";
@@ -49,8 +49,8 @@ struct Account {
     ended: BTreeMap<String, WallTime>,
     /// The next record to read for other nodes' notes.
     read_to: u64,
-    /// How many records the log had at the last look, if the node was in touch.
-    len: Option<u64>,
+    /// When it last looked, and how many records the log had, if the node was in touch.
+    looked: Option<(Instant, u64)>,
     owed: Vec<Note>,
     /// Its part of the file. That stays as it was while notes are owed, since only the chain can tell
     /// the next run whether they were logged.
@@ -67,8 +67,8 @@ struct Bypass {
     noted_at: Option<WallTime>,
     /// No other node's end of it lies before this index.
     from: u64,
-    /// Only other nodes have seen it, so the chain's summary keeps it, and the file needn't.
-    is_adopted: bool,
+    /// Set while only other nodes have seen it. The chain's summary keeps it, so the file needn't.
+    adopted_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -99,8 +99,17 @@ pub(super) fn follow(node: &mut Supervisor) {
         let Some(account) = lapses.cells.get_mut(&cell.name) else { continue };
         account.update_lines(&cell.name);
         if !account.bypasses.is_empty()
-            && let Some(sightings) = account.catch_up(node, &cell.name)
+            && let Some(mut sightings) = account.catch_up(node, &cell.name)
         {
+            // A node that didn't see a bypass begin still has the controller's answer from before it.
+            for bypass in account.bypasses.values() {
+                if let (Some(address), Some(watch)) = (bypass.address, &lapses.addresses)
+                    && watch.state(address).confirmed_at < bypass.adopted_at
+                {
+                    node.surroundings.addresses.confirm_isolation(address);
+                    sightings.isolated.retain(|&it| it != address);
+                }
+            }
             account.judge(&BTreeMap::from_iter(retrofitted(cell)), &sightings, now);
         }
         account.send(node, &cell.name);
@@ -203,7 +212,7 @@ impl Account {
                     noted_at: time(4),
                     from: fields.get(5).and_then(|it| it.parse().ok()).unwrap_or(u64::MAX),
                     address: fields.get(6).and_then(|it| it.parse().ok()),
-                    is_adopted: false,
+                    adopted_at: None,
                 };
                 self.bypasses.insert(fields[0].into(), bypass);
             }
@@ -226,7 +235,8 @@ impl Account {
             format!("{cell}\t{name} {since} {first} {last} {noted} {} {address}\n", it.from)
         };
         if self.owed.is_empty() {
-            self.lines = self.bypasses.iter().filter(|it| !it.1.is_adopted).map(line).collect();
+            self.lines =
+                self.bypasses.iter().filter(|it| it.1.adopted_at.is_none()).map(line).collect();
         }
     }
 
@@ -240,7 +250,7 @@ impl Account {
         let ended = self.ended.get(name).copied();
         if ended < Some(seen) {
             // Each node notes its own evidence, which may reach further back.
-            self.bypasses.retain(|it, bypass| it != name || !bypass.is_adopted);
+            self.bypasses.retain(|it, bypass| it != name || bypass.adopted_at.is_none());
             let bypass = self.bypasses.entry(name.into()).or_insert_with(|| Bypass {
                 address: None,
                 // Readers would end it with the last one, if it began before that end.
@@ -249,7 +259,7 @@ impl Account {
                 last_seen: seen,
                 noted_at: None,
                 from,
-                is_adopted: false,
+                adopted_at: None,
             });
             (bypass.address, bypass.last_seen) = (Some(address), seen);
         }
@@ -267,7 +277,7 @@ impl Account {
                 last_seen: since,
                 noted_at: Some(noted_at),
                 from: index,
-                is_adopted: true,
+                adopted_at: Some(Instant::now()),
             });
         }
     }
@@ -275,12 +285,14 @@ impl Account {
     /// Reads the other nodes' notes. A node that may lack some must note nothing, since a late note
     /// puts all earlier values in doubt.
     fn catch_up(&mut self, node: &Supervisor, cell: &str) -> Option<Sightings> {
-        let (id, earlier) = (CellId::of(cell), self.len.take());
+        let (id, looked) = (CellId::of(cell), self.looked.take());
         let sightings = node.loops.of(cell).with_engine(move |engine, _| engine.sightings(id));
         let sightings = sightings.recv().ok()??;
-        self.len = Some(sightings.len);
+        self.looked = Some((Instant::now(), sightings.len));
+        // A look from before a pause, or from an earlier bypass, is too far behind to go by.
+        let earlier = looked.filter(|it| it.0.elapsed() < 2 * STEP_CHECK_GAP).map(|it| it.1);
         // A quiet cell streams nothing that would show the end of a fetch.
-        if sightings.may_be_fetching && earlier != self.len {
+        if sightings.may_be_fetching && earlier != Some(sightings.len) {
             return None;
         }
         let chain = Source::of_store(node.store()).and_then(|it| it.chain(cell));
