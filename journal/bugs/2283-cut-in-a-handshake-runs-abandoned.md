@@ -40,3 +40,5 @@ Each column is one run, and the third had the busiest machine.
 - A cap at the timeout itself would have let a write in at 499 ms, and sent it up to a deadline later. It wasn't built.
 
 Two cases had relied on the allowance. `planned_stop_drops_distant_writes` now states its stations' 5 s. `many_probes_fill_slow_link` still measures the probes under the default timeout, where its writes were now often lost. `probes_cost_slow_link_writes` has those writes, under the same limit of 640 ms as before and with twenty connections for twelve.
+
+Another model then tried stations at a floating address, with the default timeout. They lost none of 454 writes at a round trip of 40 ms, 1 of 413 at 60 ms, and 18 of 676 at 80 ms, where 0.6.0 lost none of 353. With a fifth of the packets lost they lost 26 of 217, and with 1% none of 511. `status` named the host in each run with a loss. So the changelog's limit is 50 ms.

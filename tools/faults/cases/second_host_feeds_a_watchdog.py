@@ -21,7 +21,9 @@ WATCHDOG = 2.0
 def run(trigger: bool) -> None:
     drive = Device(DEVICE)
     settings = f'commanded_by = ["commander"]\nwatchdog_ms = {WATCHDOG * 1000:.0f}'
-    plant = Plant(cell(controllers=controller(settings=settings)) + STATIONS).start_all()
+    # With two hosts listed, a new leader must learn from the nodes which one commands.
+    stations = STATIONS.replace(f'"{COMMANDER}"', f'"{COMMANDER}", "127.0.9.3"')
+    plant = Plant(cell(controllers=controller(settings=settings)) + stations).start_all()
     leader = plant.leader()
     gate = (plant.address(min(set(NODES) - {leader})), PORT)
     commander, screen = Station(gate, source=COMMANDER), Station(gate, source=SCREEN)

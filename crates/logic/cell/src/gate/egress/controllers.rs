@@ -6,6 +6,7 @@ mod placing;
 mod watchdog;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
@@ -149,9 +150,14 @@ impl Controllers {
     }
 
     fn watchdog(&mut self, now: Instant, slot: usize) -> Option<(&mut Watchdog, Duration)> {
-        let limit = self.slots[slot].config.commanders.as_ref()?.watchdog;
-        (!limit.is_zero())
-            .then(|| (self.watchdogs.entry(slot).or_insert(Watchdog::new(now)), limit))
+        let commanders = self.slots[slot].config.commanders.as_ref();
+        let commanders = commanders.filter(|it| !it.watchdog.is_zero())?;
+        let watchdog = self.watchdogs.entry(slot).or_insert_with(|| Watchdog::new(now));
+        // No node names a commander that has only polled since it connected again.
+        if let Some(host) = commanders.sole_host() {
+            watchdog.enrol(SocketAddr::new(host, 0).into());
+        }
+        Some((watchdog, commanders.watchdog))
     }
 
     /// Wakes the queues that have a write among the first `len` records.
