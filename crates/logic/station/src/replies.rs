@@ -135,7 +135,11 @@ impl Session {
         let Header { number, transaction, unit } = entry.header;
         let start = *sent + unsent.len() as u64;
         framing.encode(Frame { transaction, unit, pdu: &entry.pdu }, unsent);
-        entry.has_replied = true;
+        entry.has_replied = entry.unjudged.is_some();
+        if !entry.has_replied {
+            // The entry stays for a while, and a poll's answer may be long.
+            entry.pdu = Pdu::new();
+        }
         self.input.handle_reply(now);
         self.evidence.handle_replied(now, self.freshness.patience());
         if told != Told::Answer || entry.unjudged.is_none() {

@@ -8,9 +8,6 @@ use std::ops::{Index, IndexMut};
 
 use crate::entry::{FrameEntry, FrameState, Phase};
 
-/// Room for so many entries is kept after a flood.
-const ROOM_KEPT: usize = 64;
-
 #[derive(Debug, Default)]
 pub(crate) struct FrameRing {
     entries: VecDeque<FrameEntry>,
@@ -137,7 +134,7 @@ impl FrameRing {
 
     /// Gives back the room that a flood took.
     pub(crate) fn shrink(&mut self) {
-        self.entries.shrink_to(ROOM_KEPT.max(4 * self.entries.len()));
+        self.entries.shrink_to(2 * self.entries.len());
     }
 
     fn enter(&mut self, phase: Phase, place: usize) {
