@@ -214,7 +214,6 @@ impl Session {
         let sent_from =
             self.evidence.earliest_sending((at.instant, proved), terms.runs_once, socket.carrier());
         entry.unjudged = Some(Unjudged {
-            sequence: None,
             given_up_at: sent_from.map(|it| it + self.freshness.patience()).unwrap_or_default(),
             runs_once: terms.runs_once,
             is_counted: self.pairing.ids.has_count() && style.has_ids(),

@@ -33,8 +33,6 @@ const TICK_MAX: Duration = Duration::from_millis(10);
 pub struct Verdict {
     /// The number of its frame.
     pub number: u32,
-    /// What the relay calls it, unless that never kept it.
-    pub sequence: Option<u64>,
     /// Whether its station has had it.
     pub delivery: Delivery,
 }
@@ -144,12 +142,12 @@ impl DeliveryEvidence {
     /// Gives the write at `place` its verdict, unless it has had one or is no write.
     pub(crate) fn judge(&mut self, ring: &mut FrameRing, place: usize, delivery: Delivery) {
         let entry = &mut ring[place];
-        let Some(Unjudged { sequence, .. }) = entry.unjudged.take() else { return };
+        if entry.unjudged.take().is_none() {
+            return;
+        }
         match &mut entry.state {
             FrameState::WaitingWrite(write) => write.verdict = Some(delivery),
-            _ => {
-                self.verdicts.push_back(Verdict { number: entry.header.number, sequence, delivery })
-            }
+            _ => self.verdicts.push_back(Verdict { number: entry.header.number, delivery }),
         }
         if entry.state.phase() == Phase::Sent {
             ring.set(place, FrameState::Settled);
@@ -172,8 +170,7 @@ impl DeliveryEvidence {
             self.judge(ring, place, Delivery::Undelivered);
             return FrameState::Settled;
         } else if carrier.is_udp() && write.is_counted && !write.runs_once {
-            let (number, sequence) = (header.number, write.sequence);
-            let verdict = Verdict { number, sequence, delivery: Delivery::Delivered };
+            let verdict = Verdict { number: header.number, delivery: Delivery::Delivered };
             let earlier = self.last_counted.replace((verdict, (header.transaction, digest)));
             self.verdicts.extend(earlier.map(|it| it.0));
             ring[place].unjudged = None;

@@ -31,9 +31,9 @@ pub(crate) struct FrameEntry {
     /// When it most likely came.
     pub(crate) came_at: Instant,
     pub(crate) late_at: LateAt,
-    /// The request's PDU until it has a reply, and then the reply's.
+    /// The request's PDU until it has a reply, and then the reply's. Only a write's outlasts its leaving.
     pub(crate) pdu: Pdu,
-    /// That reply has left, so a resend can be given it again.
+    /// It's a write whose reply has left, so a resend can be given that again.
     pub(crate) has_replied: bool,
     /// The number of the frame that it retries, or else its own.
     pub(crate) first_try: u32,
@@ -192,8 +192,6 @@ pub(crate) enum Told {
 /// What the verdict on a write's answer goes by.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Unjudged {
-    /// What the relay calls the write, once it has taken it.
-    pub(crate) sequence: Option<u64>,
     /// Its station gives up no sooner.
     pub(crate) given_up_at: Instant,
     pub(crate) runs_once: bool,

@@ -54,7 +54,7 @@ pub struct Outlook {
 pub enum Release<'a> {
     /// It ends with [`Session::end_poll`], unless it is given up first.
     Poll(ReleasedPoll<'a>),
-    /// Call [`Session::handle_proposed`] next. It ends with [`Session::end_write`].
+    /// It ends with [`Session::end_write`].
     Write(ReleasedWrite<'a>),
     /// The poll with this number has ended without an answer.
     GivenUp(u32),
@@ -154,14 +154,6 @@ impl Session {
             return Some(Release::GivenUp(self.ring[lost].header.number));
         }
         self.release_write(write?, outlook, alarm).map(Release::Write)
-    }
-
-    /// Notes what the relay calls the write that was just released, if it has kept it.
-    pub fn handle_proposed(&mut self, number: u32, sequence: Option<u64>) {
-        let place = self.ring.place_of(number).expect("it was just released");
-        if let Some(write) = &mut self.ring[place].unjudged {
-            write.sequence = sequence;
-        }
     }
 
     /// Ends a released poll with its controller's answer, or with [`Reply::Silence`] or

@@ -296,7 +296,6 @@ impl SavedEntry {
             first_try: self.first_try,
             request: self.request.map(|it| it.restore(moment)),
             unjudged: self.unjudged.map(|(given_up_at, runs_once, is_counted)| Unjudged {
-                sequence: None,
                 given_up_at: moment.restore(given_up_at),
                 runs_once,
                 is_counted,

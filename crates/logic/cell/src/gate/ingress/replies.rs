@@ -44,7 +44,7 @@ impl Ingress {
 
     /// Takes a session's word on what has become of its writes' answers, which gives them their receipts.
     pub(crate) fn handle_verdicts(&mut self, host: &mut Host, consensus: &Consensus, id: u64) {
-        while let Some(Verdict { number, delivery, .. }) = host.sessions[id].next_verdict() {
+        while let Some(Verdict { number, delivery }) = host.sessions[id].next_verdict() {
             self.handle_delivery(host, consensus, EntryId { connection: id, number }, delivery);
         }
     }

@@ -162,10 +162,8 @@ impl Ingress {
                 let times = (write.taken_at, write.not_before);
                 self.agenda.len -= 1;
                 self.agenda.unlist_unless(member, member.session.holds_back());
-                let sequence = self.relay.take(host, kept, access, times);
-                let member = host.sessions.get(id).expect("its write has yet to end");
-                member.session.handle_proposed(entry.number, sequence);
-                if let Some(delivery) = verdict.filter(|_| sequence.is_some()) {
+                let is_open = self.relay.take(host, kept, access, times).is_some();
+                if let Some(delivery) = verdict.filter(|_| is_open) {
                     self.handle_delivery(host, consensus, entry, delivery);
                 }
             }
@@ -308,5 +306,20 @@ impl Agenda {
             let busy = members.filter(|it| it.session.outstanding() > 0).count();
             sessions[id].open_polls() >= REQUESTS_MAX / busy
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_gets_no_head_start_on_the_polls_of_a_controller_that_takes_one_request() {
+        let (now, gap) = (Instant(0), Duration::from_millis(10));
+        let gaps = [1, 2].map(|max_in_flight| {
+            let config = ControllerConfig { max_in_flight, ..Default::default() };
+            Ingress::new(Default::default(), now, 1).outlook(now, gap, &config).timing.poll_gap
+        });
+        assert_eq!(gaps, [Duration::ZERO, gap]);
     }
 }
