@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use qgate_chain::WallTime;
-use qgate_consensus::{CellId, Fifo, Instant};
+use qgate_consensus::{CellId, Fifo, Instant, Timing};
 use qgate_station::{Admitted, Session};
 use qgate_types::{EntryId, Reply};
 
@@ -28,8 +28,8 @@ pub struct Sessions {
     to_send: Fifo<u64>,
     /// Those whose answers to polls wait for the answers to their other requests.
     gathering: Vec<u64>,
-    /// Whether answers may wait like that.
-    pub gathers: bool,
+    /// Until when answers may wait like that.
+    gathers_until: Option<Instant>,
     /// How many have open requests.
     busy: usize,
     /// Those on which a repeat waits to hear whether the answers have arrived.
@@ -161,13 +161,17 @@ impl Sessions {
         !self.to_send.is_empty()
     }
 
-    /// Whether any answers are gathering.
-    pub fn is_gathering(&self) -> bool {
-        !self.gathering.is_empty()
+    /// When the answers that have gathered leave.
+    pub fn answers_due_at(&self) -> Instant {
+        self.gathers_until.filter(|_| !self.gathering.is_empty()).unwrap_or(Instant::NEVER)
     }
 
-    /// Has those leave.
-    pub fn send_gathered(&mut self) {
+    /// Has those leave, if their time has come.
+    pub fn handle_time(&mut self, now: Instant, timing: Timing) {
+        if self.gathers_until.is_some_and(|until| now < until) {
+            return;
+        }
+        self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
         while let Some(id) = self.gathering.pop() {
             if let Some(member) = find(&mut self.open, id) {
                 member.is_gathering = false;
@@ -228,7 +232,7 @@ impl Sessions {
         };
         if member.session.outstanding() == 0 {
             self.busy -= usize::from(std::mem::take(&mut member.is_busy));
-        } else if may_gather && self.gathers {
+        } else if may_gather && self.gathers_until.is_some() {
             return self
                 .gathering
                 .extend((!std::mem::replace(&mut member.is_gathering, true)).then_some(id));

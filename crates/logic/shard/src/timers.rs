@@ -40,7 +40,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
             (engine.wake_at(), Timer::Engine),
             (io.peers_due_at(engine), Timer::Peers),
             (lines.wake_at(), Timer::Lines),
-            (stations.answers_due_at(engine.peek_sessions()), Timer::Answers),
+            (engine.peek_sessions().answers_due_at(), Timer::Answers),
             (stations.pings_due_at(), Timer::Pings),
             (stations.probes_due_at(), Timer::Probes),
             (stations.chase_due_at(), Timer::Receipts),

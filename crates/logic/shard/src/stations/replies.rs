@@ -17,16 +17,7 @@ impl<N: Network> Stations<N> {
     /// Has the answers that have gathered sent, if their time has come.
     pub(crate) fn handle_time(&mut self, sessions: &mut Sessions, now: Instant, timing: Timing) {
         self.now = now;
-        if self.gathers_until.is_none_or(|until| now >= until) {
-            self.gathers_until = Some(timing.polls_leave_at(now)).filter(|&until| now < until);
-            sessions.gathers = self.gathers_until.is_some();
-            sessions.send_gathered();
-        }
-    }
-
-    /// When the answers that have gathered leave.
-    pub(crate) fn answers_due_at(&self, sessions: &Sessions) -> Instant {
-        self.gathers_until.filter(|_| sessions.is_gathering()).unwrap_or(Instant::NEVER)
+        sessions.handle_time(now, timing);
     }
 
     /// When to look again at the hurried connections.
