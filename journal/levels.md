@@ -52,11 +52,23 @@ qgate plant faults --qgate tools/either-level --kinds restart --aims all --count
 
 One station at 20 writes a second, in a retrofit, lost none of 1,273 writes through 12 restarts and reboots that went there, back, there again and on after the confirmation.
 
+### On starved cores
+Another model ran three release builds side by side on a machine with a load of 120 to 390, for 18 restarts at a third of that load. Only 0.6.0 had LTO. No promise was broken.
+
+| lost, %, in five runs | writes | polls, in runs 1, 2, 3 and 5 |
+| --- | --- | --- |
+| 0.6.0 | 8; 4; 2; 27; 8 | 6; 6; 2; 7 |
+| 0.7.0, before the new request path and [deferred polls](deferred-polls.md) | 13; 6; 4; 25; 14 | 14; 6; 4; 13 |
+| 0.7.0 | 20; 14; 10; 63; 26 | 3; 0.6; 0.6; 4 |
+
+**So starved nodes now lose about twice as many writes, and fewer polls.** The losses are in all phases of a restart, and mostly `no_quorum` and `late`. These stations never wait, so the likely cause is that polls are no longer refused. That isn't proved: without polls, the last two builds lost 2 and 6% against 6 and 6%. Without restarts, all three lost at most 2 of 13,746.
+With six cores to themselves, in one run each of 18 restarts at the full load, the three lost 0, 0 and 62 writes, the last in four bursts. A quiet machine has still not been tried.
+
 ## Freezing the bytes
 Examples that someone writes miss the variant that is added later, and the private types were being rewritten on the same day. A schema from serde's reflection would miss hand-made encodings. So a search makes the examples: it changes one byte after another, and keeps those whose `Debug` text shows a new pair of names. It takes under a second for each type. It found no write record, since that has rules across fields, so records keep their written examples. JSON as the text broke type inference in other unit tests, through `serde_json`'s `PartialEq` for numbers.
 
 ## Wrong guesses and failures
-- The first try at all the restarts ran on the shared cores, at the highest priority. The generator's own 90th percentile was 20 ms late, 4% of the writes were lost, and one counted as late: it reached its node 78 ms after its send. Priority didn't protect it.
+- The first try at all the restarts ran on the shared cores, at the highest priority. The generator's own 90th percentile was 20 ms late, 4% of the writes were lost, and one counted as late: by its record, it reached its node 78 ms after its send, left 28 ms later, and was received at once. The checker can't vouch for a record's time at a floating address, so it counted all 105 ms. Priority didn't protect it.
 - The note was to be enough for old readers, and a test showed that, while the note was still in the log. With the true old build and a sealed chain, `verify` said NOT INTACT, since a block that it can't unpack is corrupt. Readers now heed the file `level` too. A bucket has none, so the manual has auditors upgrade before the confirmation.
 - Two scripted tests of the simulator failed when nodes by mistake all acted as the next program. Its one extra message was enough to shift them.
 
