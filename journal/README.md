@@ -57,7 +57,16 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | Changes | [Ports need three nodes](ports-need-three-nodes.md), [current credentials](current-credentials.md) |
 | Testing | [The promises under faults](check-of-the-new-rules.md), [a second reading of the changed tests](second-reading-of-changed-tests.md) |
 | Speed | [What these rules cost](figures-of-0.7.0.md), [where the whole plant's time goes](time-on-105-nodes.md) |
-| Testing | [A second reading of the changed tests](second-reading-of-changed-tests.md) |
+
+## One request path, and work on a running plant
+
+| part | entries |
+| --- | --- |
+| The path | [One ring for a connection](one-ring-for-a-connection.md), [one queue for a device](one-queue-for-a-device.md), [a turn's writes as one batch](a-turns-writes-are-one-batch.md), [one index of repeats](one-index-of-repeats.md), [why it got no shorter](what-the-new-path-still-runs.md) |
+| Load | [Stations that wait](stations-that-wait.md), [deferred polls](deferred-polls.md), [rests and flushes](rests-and-flushes.md), [headroom](headroom.md) |
+| Failures | [Silent stations](silent-stations.md), [a watchdog that goes by address](watchdog-by-address.md), [surveys on a change](surveys-on-change.md) |
+| Upgrades | [Levels](levels.md), [a stray start](stray-start.md), [patching](patching.md) |
+| Tools | [Editing the plant file](editing-the-plant-file.md), [how long they take](timing-the-tools.md) |
 
 ## The failures that teach most
 
@@ -84,6 +93,7 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | [keepalived](floating-address.md) | [Addresses that the nodes move themselves](addresses.md) |
 | [Two loops on a tick](event-loops.md), and [one loop with sending threads](one-loop.md) | [Several loops](several-loops.md) |
 | [Shedding at each port](overload.md) | [One rule for overload](one-rule-for-overload.md), as [later](crowded-machines.md) [amended](capacity.md#the-rule) |
+| [Refusing polls in an overload](one-rule-for-overload.md) | [Deferring them](deferred-polls.md) |
 | [Lists of unreported writes](resends.md) | [Receipts in the chain](repeats-from-the-chain.md) |
 | [Guesses about each station's host](backlogs.md) | [Each connection's own proof](a-write-proves-its-age.md) |
 
@@ -92,4 +102,4 @@ The files named `figures-of-…` keep each version's measurements, such as [thos
 ## Bugs
 
 [bugs/](bugs) has a numbered file for each bug: who found it, how it showed, its cause, the fix, its test, its cost and the attempts that failed.
-[Known issues](../README.md#known-issues) lists those that are still open.
+[Known issues](../README.md#known-issues) lists those that are still open, with [the lesser ones](../docs/known-issues.md).

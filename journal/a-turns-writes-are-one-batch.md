@@ -59,7 +59,7 @@ In that commit's profile, sessions took 16%, devices 15%, the cell 14% and the c
 
 ## What was built and not kept
 
-The branch `batch-responses` has one more step. Six messages become one `Response`, which is a plain value that only a peer gets encoded. An answered write stays in the ring until its connection's verdict,
+[A patch](a-turns-writes-are-one-batch.patch) against e560bab5, which is also the branch `batch-responses`, has one more step. Six messages become one `Response`, which is a plain value that only a peer gets encoded. An answered write stays in the ring until its connection's verdict,
 where a hash table has it now. The leases are checked once for a batch, a status is boxed so that each message is smaller to move, and a poll's end is not followed up unless a request has waited for it.
 
 It passes the simulator's quick tests but one. `overload::polls_give_way_before_writes` lets each of 24 seeds lose under 1% of its writes, and seed 3 loses 1.16%. The next worst loses 0.78%, and the worst without the step 0.56%.

@@ -18,9 +18,29 @@ Every run was clean. The nodes take about 1.5% more CPU, and the other ranges ov
 **These stations are on loopback, where no write needs a proof of its age.** That machine could not make a bridge, so the runs in network namespaces gave nothing.
 An earlier pair of runs in namespaces showed 18% more CPU. We traced that to [bug 2280](bugs/2280-firewalls-answers-are-never-read.md), and haven't repeated the pair since its fix. Each rule's own entry has its other costs.
 
+## After the request path was rebuilt
+
+Commit ec8888c8 has the new path, deferred polls and no rest in a flood. It ran in turn with 0.6.0 in the same way, each under its own simulated plant. No run lost a write or a poll, and all were clean.
+
+| | 0.6.0 | ec8888c8 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| Flood: user time for each request, µs | 30.4; 31.1; 32.5 | 35.1; 33.9; 32.8 | **1.09** | 0.6 |
+| Flood: kernel time for each request, µs | 42.3; 43.5; 43.2 | 41.9; 41.4; 40.9 | 0.96 | |
+| Flood: p50, ms | 1.86; 2.05; 2.18 | 1.75; 1.69; 1.55 | 0.82 | 0.55 |
+| Flood: p99.9, ms | 8.6; 13.6; 13.3 | 14.8; 11.9; 13.4 | 1.01 | 1.0 |
+| Flood: cores | 6.03; 6.18; 6.28 | 6.39; 6.25; 6.11 | 1.01 | 1.1 |
+| Normal load: user time for each request, µs | 105; 106; 103 | 105; 105; 107 | 1.00 | |
+| Normal load: p50, ms | 2.05; 2.00; 2.02 | 2.02; 2.02; 2.10 | 1.00 | 0.8 |
+| Normal load: cores | 3.19; 3.14; 3.09 | 3.08; 3.03; 3.08 | 0.98 | 0.7 |
+
+**The rebuild made nothing faster.** It runs 10 to 16% fewer lines, and takes 9% more user time. These runs can't part its share from that of the missing rest, which makes more and smaller turns.
+The other suspects are the larger entries, the end of prefetching and the plain codec. The quicker median may owe something to the new plant, whose simulators nap.
+
+A request costs over three times the user time at the normal load that it does in a flood. So we suppose that most of it goes on turns and cold caches, and that fewer wake-ups would gain more than fewer lines.
+
 ## The size of the code
 
-The rules were meant to leave less code and fewer timing constants, and **they didn't.** These are the lines under `src`, without tests and the testing crates.
+This is the size before [the rebuild](what-the-new-path-still-runs.md). The rules were meant to leave less code and fewer timing constants, and **they didn't.** These are the lines under `src`, without tests and the testing crates.
 
 | | lines, against 0.6.0 |
 | --- | --- |

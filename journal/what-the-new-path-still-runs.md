@@ -2,7 +2,7 @@
 
 ## The problem
 The request path was rebuilt in four parts: [stations](one-ring-for-a-connection.md), [devices](one-queue-for-a-device.md), [batches](a-turns-writes-are-one-batch.md) and [repeats](one-index-of-repeats.md).
-The logic crates were to lose 3,000 lines, and a request was to run half as many. **They grew by about 1,550, and a request runs about as many as before.**
+The logic crates were to lose 3,000 lines, and a request was to run half as many. **They grew by about 1,550, and a request runs only 10 to 16% fewer.**
 A model that wrote none of it read the new path against the old, to find where the lines are and which could go.
 
 ## Where the lines are
@@ -46,6 +46,8 @@ The bulk is rules, which had to stay:
 | The chain, the history and the store | 18 | 18 | 987 | 1,108 |
 | The rest | 408 | 306 | 650 | 525 |
 | All | 5,248 | 5,101 | 7,700 | 7,842 |
+
+With the steady line and the other last steps, at ec8888c8, **a poll runs 4,404 lines and a write 6,915.** The same tool gives 5,216 and 7,691 for 0.6.0, so that is 0.84 and 0.90. The steady line gave most of it, as `device` fell to 921 and 963.
 
 - **Almost half of the lines are no statements.** Of a poll's 5,101, 1,231 are signatures and 1,129 close a bracket. It calls 965 functions, which run five lines each.
 - **No place is hot.** The largest file runs 147 of a poll's lines, and 187 of a write's. Of a poll's 187 files, 110 run at most 20.

@@ -41,7 +41,8 @@ def measure(program: Path, request: Callable[[int], bytes] | None) -> Counts:
     plant, profiles = Plant(), folder()
     for node in NODES:
         # A node skips exit handlers, so `%c` has it count straight into the file.
-        plant.start(node, under=["env", f"LLVM_PROFILE_FILE={profiles}/{node}%c.profraw"])
+        counting = ["env", f"LLVM_PROFILE_FILE={profiles}/{node}%c.profraw"]
+        plant.start(node, under=["setpriv", "--pdeathsig", "KILL", *counting])
     plant.await_health()
     time.sleep(SETTLING)
     leader = plant.leader()

@@ -14,3 +14,6 @@ No verdict, limit or wait was changed.
 
 ## An option that we rejected
 The runner could stage a case again when it comes to no verdict. But the same three runs had a fifth such failure, and that was [a fault of the product](2381-a-lost-node-leaves-its-bypass-open.md). A second try would have hidden it.
+
+## A Rust test of the same kind
+`a_node_looks_for_old_values_in_the_archive` compared two answers of a search byte for byte. At a load of 270 one of them began with the empty line that keeps a slow search's connection alive. The rig now leaves those lines out, as clients do.

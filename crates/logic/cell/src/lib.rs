@@ -13,7 +13,7 @@
 //! 4. Drains [`Engine::poll_event`].
 //! 5. Calls [`Engine::poll_packet`] for each peer whose socket has room. It must follow the events,
 //!    since a packet may say that they have been acted on.
-//! 6. Calls [`Engine::attend`] for each controller that has work and room, and drains
+//! 6. Calls [`Engine::drive`] for each controller that has work and room, and drains
 //!    the events again.
 //! 7. Sends the replies of [its sessions](Sessions::next_to_send), and calls [`Engine::handle_verdicts`] as they arrive.
 //! 8. Sleeps until a socket is ready or [`Engine::wake_at`].

@@ -12,7 +12,7 @@ use crate::config::ControllerId;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// This node may have begun or ceased to want a connection to this controller, or
-    /// its queue may have something new for [its line](crate::Engine::attend).
+    /// its queue may have something new for [its line](crate::Engine::drive).
     Attend(ControllerId),
     /// This node is further behind than `from` keeps in memory. Copy and check that peer's sealed
     /// history, make it durable, then call

@@ -161,7 +161,9 @@ impl Site {
         };
         let text = String::from_utf8(out).unwrap();
         assert!(served.is_ok() || text.trim().is_empty(), "a refusal must come before any line");
-        served.map(|()| text).map_err(|error| error.to_string())
+        // A slow search keeps its connection alive with empty lines.
+        let lines = text.split_inclusive('\n').filter(|&it| route != "log" || it != "\n").collect();
+        served.map(|()| lines).map_err(|error| error.to_string())
     }
 
     /// What its `/api/log` would answer, with the tags of each line's revision.
