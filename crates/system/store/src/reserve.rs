@@ -22,8 +22,9 @@ pub(crate) fn add(file: &File) -> io::Result<()> {
 
 /// Gives `file` one, and says whether that shows.
 pub(crate) fn try_on(file: &File) -> io::Result<bool> {
-    let end = file.metadata()?.len();
-    match rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, end, RESERVE_BYTES) {
+    // From the start, since the holes of a restored file would hide it.
+    let len = file.metadata()?.len() + RESERVE_BYTES;
+    match rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, len) {
         Ok(()) => Ok(is_in(&file.metadata()?)),
         Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => Ok(false),
         Err(error) => Err(error.into()),
@@ -32,4 +33,17 @@ pub(crate) fn try_on(file: &File) -> io::Result<bool> {
 
 pub(crate) fn is_in(file: &Metadata) -> bool {
     file.blocks() * BLOCK_BYTES >= file.len() + RESERVE_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2600.
+    #[test]
+    fn a_file_with_holes_shows_its_reserve_like_any_other() {
+        let (empty, sparse) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
+        sparse.set_len(4 * RESERVE_BYTES).unwrap();
+        assert_eq!(try_on(&sparse).unwrap(), try_on(&empty).unwrap());
+    }
 }
