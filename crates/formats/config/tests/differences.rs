@@ -31,6 +31,9 @@ fn with(section: &[&str], key: &str, value: &Value) -> Result<Plant, String> {
     let mut root: Table = PLANT.parse().unwrap();
     let table = section.iter().fold(&mut root, |it, &name| it[name][0].as_table_mut().unwrap());
     table.insert(key.into(), value.clone());
+    if key == "watchdog_ms" && value.as_integer() != Some(0) {
+        table.insert("commanded_by".into(), vec!["hmi"].into());
+    }
     // A role stands in the place of hosts.
     table.retain(|other, _| (key, other) != ("role", "hosts"));
     Plant::parse(&root.to_string(), "plant.toml").map_err(|error| error.to_string())
