@@ -55,7 +55,7 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | Records | [Breaks](breaks.md), [the median of three clocks](median-of-clocks.md), [the end of a bypass](bypasses.md), [the block on forwarding](forwarding.md) |
 | Audit | [Reading breaks](reading-breaks.md), [writes that didn't run](writes-that-did-not-run.md), [one party's word](one-partys-word.md), [a lagging node's answers](answers-of-a-lagging-node.md) |
 | Changes | [Ports need three nodes](ports-need-three-nodes.md), [current credentials](current-credentials.md) |
-| Testing | [The promises under faults](check-of-the-new-rules.md), [the same on the new request path](check-of-the-new-path.md), [a second reading of the changed tests](second-reading-of-changed-tests.md) |
+| Testing | [The promises under faults](check-of-the-new-rules.md), [the same on the new request path](check-of-the-new-path.md), [a second reading of the changed tests](second-reading-of-changed-tests.md), [the seeds after the request path was rebuilt](seeds-after-the-move.md) |
 | Speed | [What these rules cost](figures-of-0.7.0.md), [where the whole plant's time goes](time-on-105-nodes.md) |
 
 ## One request path, and work on a running plant

@@ -83,4 +83,4 @@ Each cell gives the count before and after, over the 5,000 seeds from 910000000.
 | A new command was held back, and never ran | 23024 → 22707 | 27153 → 26050 | 30601 → 32223 | 30528 → 29393 | 22576 → 24069 |
 | A write was held back after an equal one's drop | 1395 → 1614 | 1152 → 1163 | 1444 → 1538 | 1543 → 1586 | 1471 → 1455 |
 
-No new excuse appears, and the commands that ran are within 2.1%. Four small counts rose, and weren't traced: the holds of bug 1082 by 40%, polls that may have been one behind by 25%, double runs under the same id by 15%, and replies under an id that was reused in a cut from 14 to 28.
+No new excuse appears, and the commands that ran are within 2.1%. Most counts move both ways from mode to mode. Four rises deserve a look, and weren't traced: the holds of bug 1082 by 40%, polls that may have been one behind by 25%, double runs under the same id by 15%, and replies under an id that was reused in a cut from 14 to 28.
