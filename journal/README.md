@@ -66,6 +66,7 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | Load | [Stations that wait](stations-that-wait.md), [deferred polls](deferred-polls.md), [rests and flushes](rests-and-flushes.md), [headroom](headroom.md) |
 | Failures | [Silent stations](silent-stations.md), [a watchdog that goes by address](watchdog-by-address.md), [surveys on a change](surveys-on-change.md) |
 | Upgrades | [Levels](levels.md), [a stray start](stray-start.md), [patching](patching.md) |
+| Testing | [The promises on the new path](check-of-the-new-path.md), [the seeds after the move](seeds-after-the-move.md) |
 | Tools | [Editing the plant file](editing-the-plant-file.md), [how long they take](timing-the-tools.md) |
 
 ## The failures that teach most

@@ -26,7 +26,7 @@ These verdicts come from reading the trace and the code. None was scripted.
 
 | seed | checker | what happened | what is wrong |
 | --- | --- | --- | --- |
-| `--no-ids` 910032102 | `TrueConfirmations` | A station whose ids come round after four gave up a write, and sent a new command with the same id and bytes. A cut between the nodes had held up the first one's answer, which left 1 ms later. The station took it for the second, which was logged as `duplicate`. | The checker. A retry of the first write sends the same frames, and [the tries of a request get one reply](../docs/internals/repeats.md#the-tries-of-a-request-get-one-reply). The promises don't list this cost of the rule. |
+| `--no-ids` 910032102 | `TrueConfirmations` | A station whose ids come round after four gave up a write, and sent a new command with the same id and bytes. A cut between the nodes had held up the first one's answer, which left 1 ms later. The station took it for the second, which was logged as `duplicate`. | The checker. A retry of the first write sends the same frames, and [the tries of a request get one reply](../docs/internals/repeats.md#the-tries-of-a-request-get-one-reply). The promises didn't list this cost of the rule, and now do. |
 | `--repeats` 910048108 | `TrueConfirmations` | A station that goes by order sent an equal poll under the same id, 241 ms after one that was still open. It got the second one's answer for the first, and then a close. | The checker. That too looks just like a retry, and the answer was a true and newer read of the same registers. |
 | 910049662 | `OnlyRepeatsHeldBack` | A write was handed over with its connection, and dropped as `duplicate` after an equal one's drop. Its connection had opened 5 ms after that one's deadline. The command ran by another try. | **Not settled.** The drop is safe. A handover dates things early, which the checker doesn't allow for here, but the new index of repeats may also be the cause. |
 | `--lossy` 910000149, 910001616 | `FlushedFirst` | A node probed a device without ids by function 2. | The checker takes only functions 3 and 4 for reads. Since 8995112d a probe may use any of the four tables. The manual spoke of one other table, and is corrected. |
