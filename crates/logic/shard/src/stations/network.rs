@@ -91,6 +91,47 @@ pub trait Network {
     /// Has an adopted connection receive what its station sent to the other node.
     fn inject(socket: &mut Self::Socket, stragglers: &Stragglers) -> io::Result<()>;
 
+    /// Describes a connection as [`Self::park`] does, but leaves it in use. From now on its station
+    /// sees no close, even if this process dies, and no acknowledgement beyond what is
+    /// [allowed](Self::allow). A further call only describes it again.
+    fn guard(&mut self, _: &mut Self::Socket) -> io::Result<SocketState> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Lets a guarded connection acknowledge the bytes before `_end`. If an acknowledgement has been
+    /// withheld, it says since when, and sends one now if it `_acknowledges`.
+    fn allow(&mut self, _: &mut Self::Socket, _end: u32, _acknowledges: bool) -> Option<Instant> {
+        None
+    }
+
+    /// Makes a guarded connection an ordinary one again.
+    fn unguard(&mut self, _: &mut Self::Socket) {}
+
+    /// Has a guarded connection, which is about to be dropped, send nothing more. It may live on at an heir.
+    fn abandon(&mut self, _: &mut Self::Socket) {}
+
+    /// Rebuilds a lost holder's connection from its notes. The last replies count as unacknowledged.
+    fn inherit(&mut self, at: &Self::Listener, state: &SocketState) -> io::Result<Self::Socket> {
+        self.adopt(at, state)
+    }
+
+    /// Sends those replies again, or tells the station that a range of its bytes is `_missing`.
+    fn remind(&mut self, _: &mut Self::Socket, _: &SocketState, _missing: Option<[u32; 2]>) {}
+
+    /// Closes an inherited connection, and resets its station even if that has other numbers.
+    fn disown(&mut self, mut socket: Self::Socket, _station: SocketAddr) {
+        Self::reset_on_close(&mut socket);
+    }
+
+    /// Shows that the loop is turning. While it isn't, the peers get copies of the guarded requests.
+    fn beat(&mut self) {}
+
+    /// This node's copies of a station's bytes from that number on, as far as they have no gap. Each
+    /// has a time no later than its arrival at the former holder, unless it was a repeat.
+    fn overheard(&mut self, _: &Self::Socket, _from: u32) -> Vec<(Option<Instant>, Vec<u8>)> {
+        Vec::new()
+    }
+
     /// Whether a write that the admission would take may be taken. A simulator can inject an
     /// overload here.
     fn has_time_for(&self, _: EntryId) -> bool {
