@@ -37,7 +37,7 @@ pub use passing::{Pass, Port, Reach};
 pub use pedigree::Pedigrees;
 pub use plant::{
     AfterException5, Cell, Controller, FLOATING_PORT, FencePolicy, MatchReplies, NAME_LEN_MAX,
-    Node, OnDrop, Plant, Protocol, RuleMode, UnknownNode, default_loops,
+    Node, OnDrop, OnFailover, Plant, Protocol, RuleMode, UnknownNode, default_loops,
 };
 pub use qgate_chain::Transport;
 use qgate_text as text;

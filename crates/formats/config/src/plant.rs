@@ -43,6 +43,12 @@ pub struct Plant {
     /// Hosts or subnets whose writes can't be dated, such as `["10.0.3.9"]`. Their writes run as over
     /// a cable, however long they were held up, and are logged as undated.
     pub unprobed_hosts: Vec<Subnet>,
+    /// What becomes of a station's connection to a floating address when its node fails.
+    ///
+    /// With `"keep"`, a stock client sees a short delay in place of a broken connection. It is off by
+    /// default until long runs of faults show that it lets no write run late. Turn it on for stations
+    /// that are slow to connect again. See `journal/kept-connections-in-the-kernel.md`.
+    pub on_failover: OnFailover,
     /// The key folder, relative to the plant file.
     ///
     /// [`Plant::load`] joins the two, here and below.
@@ -144,6 +150,7 @@ impl Default for Plant {
             path_check: Duration::from_secs(1),
             restart_with_two_after_s: None,
             unprobed_hosts: Vec::new(),
+            on_failover: OnFailover::Reset,
             keys: "keys".into(),
             secrets: None,
             tags: None,
@@ -177,6 +184,26 @@ pub enum FencePolicy {
     On,
     /// Nowhere.
     Off,
+}
+
+/// What becomes of a station's connection when its node fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum OnFailover {
+    /// The address's next holder resets it.
+    Reset,
+    /// That node carries it on, if it can prove where the connection stands.
+    Keep,
+}
+
+impl OnFailover {
+    /// Its value in a plant file.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Reset => "reset",
+            Self::Keep => "keep",
+        }
+    }
 }
 
 /// One proxy process.

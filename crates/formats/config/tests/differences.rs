@@ -24,7 +24,7 @@ const VALUES: &str = r#"all = [
     true, false, 0, 2, 70, 9600, 2099-01-01T00:00:00Z, "other", "10.9.9.9", "10.9.9.9:502", "holding 7",
     "/mnt", "off", "report", "exception", "order", "rtu-over-tcp", ["holding 7"], ["paint/oven"],
     ["10.9.9.9"], ["c", "b", "a"], ["10.9.9.9 udp 123"], [{ tcp = 80, stations = ["hmi"] }],
-    "answer", ["hmi"], [{ begins = [65], bytes = 5 }],
+    "keep", "reset", "answer", ["hmi"], [{ begins = [65], bytes = 5 }],
 ]"#;
 
 fn with(section: &[&str], key: &str, value: &Value) -> Result<Plant, String> {

@@ -65,6 +65,28 @@ fn a_plant_is_asked_for_timeouts_until_each_controller_or_each_writer_states_one
     assert!(!is_asked("station_timeout_ms = 500", "") && !is_asked("", &stated(2)));
 }
 
+#[test]
+fn a_stations_own_on_failover_overrides_the_plants_and_a_disagreement_resets() {
+    use qgate_config::OnFailover::{Keep, Reset};
+    let parse = |top: &str, stations: &[(&str, &str)]| {
+        let mut text = format!("on_failover = {top:?}\n{PLANT}");
+        for (number, (hosts, own)) in stations.iter().enumerate() {
+            text += &format!("[[station]]\nname = 's{number}'\nhosts = [{hosts:?}]\n");
+            text += &format!("on_failover = {own:?}\n");
+        }
+        Plant::parse(&text, "plant.toml")
+    };
+    let of = |top, stations| {
+        let host = qgate_config::Caller::Host([10, 0, 3, 7].into());
+        parse(top, stations).unwrap().on_failover(host)
+    };
+    assert_eq!([of("keep", &[]), of("reset", &[])], [Keep, Reset]);
+    assert_eq!(of("reset", &[("10.0.3.7", "keep")]), Keep);
+    assert_eq!(of("keep", &[("10.0.3.8", "reset")]), Keep);
+    assert_eq!(of("keep", &[("10.0.3.7", "keep"), ("10.0.3.0/24", "reset")]), Reset);
+    assert!(parse("hold", &[]).unwrap_err().to_string().contains("keep"));
+}
+
 /// Function 16, with `width` bytes to a register.
 fn registers(start: u16, count: u8, width: u8) -> Vec<u8> {
     let ([high, low], bytes) = (start.to_be_bytes(), count * width);

@@ -90,6 +90,7 @@ impl Plant {
                 station.read.as_ref().map(|_| Fact::ReadsByRule),
                 station.until.map(Fact::Until),
                 station.station_timeout.map(|it| Fact::Timeout(it.as_millis())),
+                station.on_failover.map(|it| Fact::OnFailover(it.name())),
             ];
             let all = hosts.chain(rules).chain(terms.into_iter().flatten());
             facts.extend(all.map(|fact| (&*station.name, fact)));
@@ -106,6 +107,7 @@ enum Fact {
     Until(Timestamp),
     /// Its `station_timeout_ms`.
     Timeout(u128),
+    OnFailover(&'static str),
     ReadsByRule,
     /// The name of its list, and its text.
     Rule(&'static str, String),
@@ -118,6 +120,7 @@ impl Fact {
             Self::Role(role) => format!("gains role {role:?}"),
             Self::Until(time) => format!("has its rights until {time}"),
             Self::Timeout(ms) => format!("has station_timeout_ms = {ms}"),
+            Self::OnFailover(name) => format!("has on_failover = {name:?}"),
             Self::ReadsByRule => "needs a rule to read".into(),
             Self::Rule(verb, rule) => format!("may {verb} {rule}"),
         }
@@ -129,6 +132,7 @@ impl Fact {
             Self::Role(role) => format!("loses role {role:?}"),
             Self::Until(time) => format!("no longer has until = {time}"),
             Self::Timeout(ms) => format!("no longer has station_timeout_ms = {ms}"),
+            Self::OnFailover(name) => format!("no longer has on_failover = {name:?}"),
             Self::ReadsByRule => "may read everything".into(),
             Self::Rule(verb, rule) => format!("may no longer {verb} {rule}"),
         }
