@@ -58,10 +58,7 @@ impl FrameRing {
     /// Adds the next frame, and gives its place. Earlier places may change.
     pub(crate) fn push(&mut self, entry: FrameEntry) -> usize {
         self.next = self.next.wrapping_add(1);
-        let next = self.next;
-        while self.entries.pop_front_if(|it| it.is_forgotten(next)).is_some() {
-            self.popped = self.popped.wrapping_add(1);
-        }
+        self.pop_forgotten();
         if self.entries.len() == self.entries.capacity() {
             self.make_room();
         }
@@ -134,7 +131,15 @@ impl FrameRing {
 
     /// Gives back the room that a flood took.
     pub(crate) fn shrink(&mut self) {
+        self.pop_forgotten();
         self.entries.shrink_to(2 * self.entries.len());
+    }
+
+    fn pop_forgotten(&mut self) {
+        let next = self.next;
+        while self.entries.pop_front_if(|it| it.is_forgotten(next)).is_some() {
+            self.popped = self.popped.wrapping_add(1);
+        }
     }
 
     fn enter(&mut self, phase: Phase, place: usize) {

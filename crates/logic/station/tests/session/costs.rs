@@ -62,10 +62,10 @@ fn a_flood_allocates_nothing_and_seldom_asks_the_kernel() {
     }
 }
 
-/// How many bytes a session keeps after so many polls at once, and then a hundred lone ones.
-fn bytes_kept(burst: u16, answer_len: usize) -> i64 {
+/// How many bytes a session keeps after so many polls at once, and then so many `lone` ones.
+fn bytes_kept(burst: u16, lone: u16, answer_len: usize) -> i64 {
     let (mut rig, answer) = (Rig::new(SETTINGS), Reply::Answer(Pdu::from_elem(3, answer_len)));
-    for ids in std::iter::once(0..burst).chain((burst..burst + 100).map(|it| it..it + 1)) {
+    for ids in std::iter::once(0..burst).chain((burst..burst + lone).map(|it| it..it + 1)) {
         for request in Vec::from_iter(ids.map(|id| rig.ask(&poll(id, 1)))) {
             rig.end(&request, answer.clone());
         }
@@ -78,6 +78,14 @@ fn bytes_kept(burst: u16, answer_len: usize) -> i64 {
 /// Bug 2640.
 #[test]
 fn a_session_keeps_neither_its_polls_answers_nor_the_room_of_a_burst() {
-    let (lone, long, burst) = (bytes_kept(1, 4), bytes_kept(1, 250), bytes_kept(200, 4));
+    let (lone, long, burst) =
+        (bytes_kept(1, 100, 4), bytes_kept(1, 100, 250), bytes_kept(200, 100, 4));
     assert!(lone < 6_000 && long < lone + 500 && burst < 10_000, "{lone}, {long}, {burst}");
+}
+
+/// Bug 2701.
+#[test]
+fn a_session_that_falls_silent_after_a_burst_keeps_only_its_recent_requests() {
+    let bytes = bytes_kept(200, 0, 4);
+    assert!(bytes < 10_000, "{bytes}");
 }
