@@ -15,6 +15,8 @@ use crate::world::World;
 
 /// How long each stage of coming back may take before the run is given up.
 const PATIENCE: Duration = ms(5_000);
+/// An engine remembers a refused command for 10 s, and then forgets it with its next tidying.
+const REFUSALS_FORGOTTEN: Duration = ms(13_000);
 /// A run with more requests than this was a flood.
 const FLOOD: usize = 1_000;
 
@@ -40,7 +42,8 @@ impl World {
         // Amendments are logged at leisure, and a flood takes a while to leave memory. Most runs
         // have neither, and can end here.
         if check::at_rest(&self.env.history).is_err() || self.env.history.requests.len() > FLOOD {
-            self.run_for(PATIENCE);
+            let is_large = self.env.history.requests.len() > 5 * FLOOD;
+            self.run_for(if is_large { REFUSALS_FORGOTTEN } else { PATIENCE });
             if self.env.history.agreed_at.is_some() {
                 self.await_agreement();
             }
@@ -49,6 +52,7 @@ impl World {
         for mut process in self.machines.into_iter().filter_map(|machine| machine.process) {
             process.record_counters(&mut self.env);
             *process.shard.engine.journal() = Journal::default();
+            process.shard.engine.sessions().trace = None;
             let engine = process.shard.engine;
             let freed = allocation_counter::measure(|| drop(engine)).bytes_current.unsigned_abs();
             self.env.history.processes[process.caller.process].heap_bytes = Some(freed);
@@ -92,7 +96,10 @@ impl World {
             }
             // No write can wait out another's slow scan.
             let (at_once, wait) = match self.env.settings.side_by_side {
-                true => (1, ms(60) + self.env.settings.service_time),
+                true => {
+                    places.sort_by_key(|&(node, _)| node.unwrap_or(NODES.len()));
+                    (self.env.settings.controllers(), ms(60) + self.env.settings.service_time)
+                }
                 false => (places.len(), ms(60)),
             };
             let is_served = places.chunks(at_once).all(|places| {

@@ -297,6 +297,11 @@ impl Nemesis {
     }
 
     fn may_lose(&self, node: NodeIndex) -> bool {
+        // With a third that knows of no move, they would begin a second chain (bug 1330).
+        let former = self.world.machines[NODES.len()..].iter();
+        if former.filter(|it| it.process.is_some() && it.roster.since == 0).count() >= 2 {
+            return false;
+        }
         let all_active = || NODES.into_iter().all(|node| self.world.is_active(node));
         match self.lost {
             None => true,

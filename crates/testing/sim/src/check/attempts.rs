@@ -165,6 +165,25 @@ impl<'a> Attempt<'a> {
             .sent
     }
 
+    /// When a handover last carried it before its end, or else zero.
+    pub(super) fn handed_over_at(self) -> Time {
+        let ended_at = self.request.replies.first().map_or(Time::MAX, |it| it.0);
+        let adoptions = self.history().connections[self.request.connection()].adoptions.iter();
+        let mut times = adoptions.map(|it| it.0);
+        times.rfind(|at| (self.request.sent..ended_at).contains(at)).unwrap_or_default()
+    }
+
+    /// Whether no disk had it by its deadline, while its node was parted from its leader. It
+    /// could then not have run, and its leader may have dated it any time earlier.
+    pub(super) fn was_kept_from_its_leader(self) -> bool {
+        let (history, write) = (self.history(), self.request);
+        let expired = write.arrived + history.deadline;
+        let span = write.arrived..expired;
+        let is_parted = |leader| history.may_be_parted(history.node_of(write), leader, &span);
+        history.cells[history.cell_of(self.number)].flushed_copies(self.logged.id, expired) == 0
+            && self.logged.appender.is_some_and(is_parted)
+    }
+
     /// The latest time that the leader of a `later` write can have given its arrival, unless it knew of
     /// its run. One that hasn't logged it goes by when it read the record, at the latest as it was elected.
     pub(super) fn may_be_refused_at(self, later: Self) -> Option<Time> {

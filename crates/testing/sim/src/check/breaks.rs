@@ -42,7 +42,10 @@ pub(super) fn true_breaks(evidence: &Evidence<'_>) -> Finding {
             };
             // A node that restarts in an outage stays cold until that ends.
             let before = appended_at(cell, index - 1).unwrap_or(at);
-            let lately = before.saturating_sub(RECOVERY_MAX)..at;
+            let since = before.saturating_sub(RECOVERY_MAX);
+            // Nor does a node get over an earlier fault while it is away.
+            let since = history.faults_in(since..at).map(|it| it.1.start).min().unwrap_or(before);
+            let lately = since.min(before).saturating_sub(RECOVERY_MAX)..at;
             let faults = history.faults_in(lately.clone()).map(|(fault, _)| match fault {
                 Fault::Degrade(_) => 2,
                 Fault::StallDisk(_) => 1,

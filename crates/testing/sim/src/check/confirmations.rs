@@ -2,12 +2,16 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::attempts::{PIECES_MAX, likeness};
+use qgate_cell::TIMEOUT_MIN;
+
+use super::attempts::{PIECES_MAX, at_least, has_id, likeness};
 use super::stations::is_shifted;
 use super::{Evidence, Finding, ensure};
 use crate::clock::Time;
 use crate::history::{Delivery, History, Request, Seen};
 use crate::station::Ids;
+
+const LIKE_A_RESEND: &str = "reply: a new request looked just like a resend";
 
 /// Whatever a station takes for a request's reply is true of that request.
 pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
@@ -15,7 +19,7 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
     evidence.forwarded().for_each(|(_, it, got)| runs.entry(it.command).or_default().push(got));
     let reads = history.deliveries.iter().filter(|it| it.write.is_none());
     let reads: HashSet<_> = reads.map(|it| (it.controller, &it.pdu, it.answer.as_ref())).collect();
-    let mut twins = HashSet::new();
+    let (mut twins, mut doubles) = (HashSet::new(), HashSet::new());
     for (number, request, seen) in taken_replies(evidence) {
         let pdu = &*seen.pdu;
         if seen.is_refusal() {
@@ -35,6 +39,15 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
                     && gave_it(&got)
                     && twins.insert(twin)
             };
+            // A new command looks just like the resend of an unanswered one that has an id.
+            let is_its_double = |(first, it, got): (usize, &Request, &Delivery)| {
+                looks_like_a_resend(it, request)
+                    && has_id(history, first)
+                    && !it.heard
+                    && it.answer() == Some(pdu)
+                    && gave_it(&got)
+                    && doubles.insert(first)
+            };
             ensure!(
                 is_the_lines
                     || runs.get(&request.command).is_some_and(|it| it.iter().any(gave_it))
@@ -43,6 +56,11 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
                         number,
                         history.connections[request.connection()].ids == Ids::ByOrder
                             && evidence.forwarded().any(is_twin)
+                    )
+                    || evidence.excuses(
+                        LIKE_A_RESEND,
+                        number,
+                        evidence.forwarded().any(is_its_double)
                     ),
                 "a station took {pdu:02x?} for the answer to request {number}, and no run of it gave that"
             );
@@ -51,10 +69,29 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
             let is_true = request.answer() == Some(pdu)
                 || history.connections[request.connection()].ids != Ids::ByOrder
                     && reads.contains(&(request.controller, &request.pdu, Some(&seen.pdu)));
-            ensure!(is_true, "a station took {pdu:02x?} for the answer to poll {number}");
+            let is_its_double =
+                |it: &Request| looks_like_a_resend(request, it) && it.answer() == Some(pdu);
+            ensure!(
+                is_true
+                    || evidence.excuses(
+                        LIKE_A_RESEND,
+                        number,
+                        history.requests[number..].iter().any(is_its_double)
+                    ),
+                "a station took {pdu:02x?} for the answer to poll {number}"
+            );
         }
     }
     Ok(())
+}
+
+/// Whether a frame has the bytes and id of a `first` on its connection, and came late
+/// enough to follow a timeout.
+fn looks_like_a_resend(first: &Request, again: &Request) -> bool {
+    first.connection() == again.connection()
+        && (first.ticket.transaction, &first.pdu) == (again.ticket.transaction, &again.pdu)
+        && first.sent + at_least(TIMEOUT_MIN) <= again.arrived
+        && first.earlier < again.earlier
 }
 
 /// Each reply that a station took for some request's, unless it broke one of the manual's assumptions

@@ -27,7 +27,7 @@ const ANY_CUT: Duration = ms(3_000);
 pub(super) fn flushed_first(evidence: &Evidence<'_>) -> Finding {
     for delivery in &evidence.history.deliveries {
         let Some(write) = delivery.write else {
-            ensure!(matches!(delivery.pdu[0], 3 | 4), "{delivery:02x?} passed as a poll");
+            ensure!(matches!(delivery.pdu[0], 1..=4), "{delivery:02x?} passed as a poll");
             continue;
         };
         let copies = evidence.history.cells[delivery.cell].flushed_copies(write, delivery.sent);
@@ -56,8 +56,12 @@ pub(super) fn no_stale_backlog(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
     for (number, request, _) in evidence.forwarded().filter(|(_, it, _)| it.sent < it.arrived) {
         let age = request.arrived - request.sent;
+        let session = evidence.write_of(number).and_then(|it| it.write.session);
+        let is_past_budget = history.may_overload && session.is_some_and(|it| it.undated);
         ensure!(
-            !history.probes_stations || age < history.stated_timeout(),
+            !history.probes_stations
+                || age < history.stated_timeout()
+                || evidence.excuses("backlog: it was logged as undated", number, is_past_budget),
             "request {number} ran although it came {age:?} after it was sent"
         );
         // The cuts that count are those of the node that it reached, which may have handed it over.

@@ -117,9 +117,14 @@ fn error_of_wait(
     let span = request.arrived.saturating_sub(CLOCK_MEMORY)..sent;
     // A busy leader reads a packet only in its next turn.
     let unread = if history.may_overload { ms(10) } else { ms(1) };
-    let adoptions = history.connections[request.connection()].adoptions.iter().map(|it| it.0);
+    let adoptions = history.connections[request.connection()].adoptions.iter();
+    let adoptions = adoptions.filter(|it| (request.sent..sent).contains(&it.0));
+    // A handover moves it in the same way.
+    if adoptions.clone().any(|&(_, former)| history.may_be_parted(former, node, &span)) {
+        return history.deadline;
+    }
     // The requests that a handover carries all count from the first.
-    let carried = adoptions.filter(|at| (request.sent..sent).contains(at)).flat_map(|at| {
+    let carried = adoptions.flat_map(|&(at, _)| {
         let own = history.requests.iter().filter(|it| it.connection() == request.connection());
         own.filter(move |it| it.replies.first().is_none_or(|reply| reply.0 >= at))
     });

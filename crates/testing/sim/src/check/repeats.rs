@@ -138,6 +138,8 @@ fn may_be_withdrawn(tries: &[Attempt<'_>], write: Attempt<'_>) -> bool {
         (it.request.connection(), it.logged.write.origin.incarnation)
             != (write.request.connection(), write.logged.write.origin.incarnation)
             && it.may_be_refused_at(write).is_some_and(|at| {
+                // A node that is giving up an address can't date what comes until the handover.
+                let at = at.max(write.handed_over_at()).max(it.handed_over_at());
                 write.opened_at() <= at && write.request.arrived < at + at_most(BARRED_FOR)
             })
     })
@@ -196,6 +198,12 @@ fn why_it_should_run(
     Some(
         if has_overlapped
             || has_crossed && (again.logged.repeats.is_none() || !first.window().is_zero())
+            || !is_dropped
+                && evidence.excuses(
+                    "repeat: a fault kept it from its leader until its deadline",
+                    again.number,
+                    again.was_kept_from_its_leader(),
+                )
         {
             return None;
         } else if first.window().is_zero() {

@@ -11,7 +11,7 @@ use super::repeats::COUNTED_MIN;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::fault::Fault;
-use crate::history::{Delivery, Request};
+use crate::history::{Connection, Delivery, Request};
 
 /// How long a fault may go on costing polls, while TCP backs off and the line dials again.
 const AFTERMATH: Duration = ms(1_000);
@@ -117,7 +117,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
             && write.arrived.saturating_add(history.deadline / 3) <= at
     };
     let is_meanwhile = |it: &&Delivery| {
-        it.controller == poll.controller && (poll.arrived..at).contains(&it.arrived)
+        it.controller == poll.controller && poll.arrived <= it.ran && it.arrived < at
     };
     // No controller is busy before its cell has begun.
     let began = history.cells[history.cell_of(number)].committed_at(0).filter(|&it| it < at);
@@ -154,10 +154,12 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
         })
     };
     let is_too_late = poll.arrived + at_least(history.stated_timeout() * 4 / 5) <= at;
-    // A node that gives up an address closes such a connection unread.
+    // Its station left before it was due. A node that gives up an address also closes a
+    // half-closed connection unread.
+    let Connection { closed_at, left_at, .. } = history.connections[poll.connection()];
     let is_deserted = poll.dated.is_none()
-        && history.connections[poll.connection()].closed_at.is_some_and(|it| it <= at)
-        && history.is_disturbed(poll.sent..at);
+        && (left_at.is_some_and(|it| it <= at && it < poll.sent + history.station_timeout)
+            || closed_at.is_some_and(|it| it <= at) && history.is_disturbed(poll.sent..at));
     let excuses = |why, applies| evidence.excuses(why, number, applies);
     excuses("lost poll: overload", history.may_overload)
         || excuses("lost poll: its node was leaving the cell", history.met_a_leaving_node(poll))
@@ -223,7 +225,12 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
         let latest = earlier.last().map_or(effect, |&(_, _, latest)| effect.max(latest));
         earlier.push((effect, number, latest));
         if request.is_write {
-            let expired = request.arrived + history.deadline * 4 / 5;
+            // After a pause, its node counts from when it last saw the socket empty.
+            let pauses = history.faults_in(request.arrived..request.arrived).filter(
+                |it| matches!(it.0, Fault::Pause(node, _) if node == history.node_of(request)),
+            );
+            let came = pauses.map(|it| it.1.start).min().unwrap_or(request.arrived);
+            let expired = came + history.deadline * 4 / 5;
             let over_at =
                 if got.stalled || got.ran > got.arrived { got.ran.min(expired) } else { got.ran };
             *for_polls = Some(((over_at, place), number)).max(*for_polls);

@@ -69,7 +69,7 @@ pub(crate) struct Host {
     pub(crate) flushes: Flushes,
     pub(crate) leaving: bool,
     /// Whether it's leaving one cell, rather than shutting down.
-    is_leaving_cell: bool,
+    pub(crate) is_leaving_cell: bool,
     /// The cells in which it holds a peer to be lost.
     bereft: BTreeSet<CellId>,
     /// The shard rests or sleeps until then.

@@ -8,7 +8,7 @@ use qgate_sim::check::Promise;
 use qgate_sim::history::{Commit, Entry, Stop};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
-use crate::{A, B, logged, passes, plant, write};
+use crate::{A, B, C, logged, passes, plant, write};
 
 /// Requests 0 and 1 are writes on one connection, and the first two deliveries.
 static CLEAN: LazyLock<History> = LazyLock::new(|| {
@@ -381,5 +381,66 @@ fn poll_gets_anothers_answer_on_a_line_without_ids() {
         let polls = Vec::from_iter((0..history.requests.len()).filter(is_poll));
         *reply(&mut history, *polls.last().unwrap()) = reply(&mut history, polls[0]).clone();
         assert_eq!(Promise::RightReplies.check(&history).is_ok(), is_excused);
+    }
+}
+
+#[test]
+fn poll_that_was_never_released_before_its_station_timed_out() {
+    for (is_timeout, is_excused) in [(true, false), (false, true)] {
+        let mut history = History { station_timeout: ms(30), ..CLEAN.clone() };
+        let last = history.requests.iter().rposition(|it| !it.is_write).unwrap();
+        history.requests.truncate(last + 1);
+        let poll = &mut history.requests[last];
+        let left_at = poll.sent + if is_timeout { ms(30) } else { ms(1) };
+        (poll.dated, poll.replies) = (None, vec![(left_at, Reply::Silence)]);
+        history.connections[poll.connection()].left_at = Some(left_at);
+        assert_eq!(Promise::RightReplies.check(&history).is_ok(), is_excused);
+    }
+}
+
+#[test]
+fn old_write_that_a_flood_did_not_leave_undated() {
+    breaks(Promise::NoStaleBacklog, |history| {
+        (history.probes_stations, history.may_overload) = (true, true);
+        history.requests[0].arrived = history.requests[0].sent + history.stated_timeout();
+    });
+}
+
+#[test]
+fn wait_that_is_overstated_across_a_handover() {
+    for (faults, is_excused) in [(&[][..], false), (&[Fault::Pause(C, Moment::Now)], true)] {
+        let mut history = CLEAN.clone();
+        let (at, connection) = (history.requests[0].arrived, history.requests[0].connection());
+        history.connections[connection].adoptions.push((at, C));
+        history.faults.extend(faults.iter().map(|&fault| (fault, at - ms(10)..at)));
+        relabel(&mut history, &[Outcome::Forwarded { waited_us: 20_000, answer: Answer::Unknown }]);
+        assert_eq!(Promise::TrueOutcomes.check(&history).is_ok(), is_excused);
+    }
+}
+
+#[test]
+fn new_command_that_takes_the_answer_of_an_equal_one() {
+    // Only one that could be the resend of an unanswered request with an id may do so.
+    for (first, gap, was_heard, is_excused) in [
+        (1, ms(120), false, true),
+        (0, ms(120), false, false),
+        (1, ms(60), false, false),
+        (1, ms(120), true, false),
+    ] {
+        let mut world = plant(Settings::default(), 0);
+        (0..first).for_each(|_| _ = write(&mut world, B));
+        write(&mut world, B);
+        world.run_for(gap - ms(60));
+        let again = world.repeat(first).unwrap();
+        let mut history = passes(world);
+        let pdu = history.requests[again].pdu.clone();
+        let run = history.deliveries.iter().rposition(|it| it.pdu == pdu).unwrap();
+        history.deliveries.remove(run);
+        history.requests[again].ticket.transaction = history.requests[first].ticket.transaction;
+        history.requests[first].heard = was_heard;
+        let replies = &mut history.connections[history.requests[first].connection()].replies;
+        replies[again].pdu = replies[first].pdu.clone();
+        let verdict = Promise::TrueConfirmations.check(&history);
+        assert_eq!(verdict.is_ok(), is_excused, "{verdict:?}");
     }
 }
