@@ -46,6 +46,9 @@ pub struct CellStatus {
     /// What keeps this node and one peer from going on by themselves, if the plant allows that.
     #[serde(default)]
     pub restart_wait: Option<RestartWait>,
+    /// Whether this node stalls so much more than its peers that it gives them the cell's work.
+    #[serde(default)]
+    pub keeps_stalling: bool,
     /// The controllers that this node failed to reach in the last minute.
     pub unreached: Vec<String>,
     /// The last revision of the plant that this node knows the chain to have.

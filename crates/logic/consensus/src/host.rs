@@ -8,7 +8,10 @@ use qgate_types::{Instant, Now, PeerId, Timing};
 use crate::disk::Disk;
 use crate::journal::Journal;
 use crate::link::Link;
+use crate::priority::Priority;
+use crate::stalls::Stalls;
 use crate::status::Fitness;
+use crate::wire::{self, LinkMessage};
 
 /// Who this process is.
 #[derive(Clone)]
@@ -40,6 +43,8 @@ pub struct Host<J: ?Sized = dyn Journal> {
     pub links: Vec<Link>,
     /// The journal's batches.
     pub disk: Disk,
+    /// This process's own.
+    pub stalls: Stalls,
     /// The node is stopping.
     pub is_leaving: bool,
     /// When the cell that is being visited wants to be advanced again.
@@ -60,6 +65,7 @@ impl<J> Host<J> {
             confirmed_level: level::OLDEST,
             links: Vec::new(),
             disk: Disk::default(),
+            stalls: Stalls::default(),
             is_leaving: false,
             alarm: Instant::NEVER,
             draws: 0,
@@ -118,6 +124,14 @@ impl<J: ?Sized> Host<J> {
     /// Has the cell advanced again in the next turn.
     pub fn advance_soon(&mut self) {
         self.advance_at(self.instant());
+    }
+
+    /// Counts a stall of this process that has just ended, and tells the peers.
+    pub fn handle_stall(&mut self) {
+        self.stalls.add(self.instant());
+        for link in self.links.iter_mut().filter(|it| it.liveness.hears()) {
+            wire::put_link_message(link.outbox(Priority::Lazy), &LinkMessage::Stalled);
+        }
     }
 
     /// How fit this node is to lead any cell.

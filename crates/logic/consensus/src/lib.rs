@@ -18,6 +18,7 @@ mod journal;
 mod link;
 mod priority;
 mod report;
+mod stalls;
 mod status;
 pub mod wire;
 
@@ -34,4 +35,5 @@ pub use qgate_types::{
 pub use qgate_types::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
 pub use qgate_types::{Instant, Now, drift, micros};
 pub use report::{DeclareError, Doubt, MoveError, Parting, Past, Phase, RestartWait};
+pub use stalls::Stalls;
 pub use status::{Cable, Connectivity, ControllerSet, Fitness, Health, Status};

@@ -156,6 +156,8 @@ pub struct Health {
     pub connectivity: Connectivity,
     /// Whether its own cable loses packets.
     pub cable: Cable,
+    /// It stands still again and again, and its peers don't.
+    pub keeps_stalling: bool,
     /// Whether it has a leader to send requests to.
     pub has_leader: bool,
     /// The sender hears the third node, which has no leader.

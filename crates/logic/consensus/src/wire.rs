@@ -76,6 +76,8 @@ pub enum LinkMessage {
     },
     /// The requests of the sender's stations are waiting for its processor. It repeats this while they do.
     Full,
+    /// The sender has just stood still for long enough to be suspected.
+    Stalled,
 }
 
 /// What two nodes say to copy one cell's log. The order of the variants is part of the protocol.

@@ -24,6 +24,8 @@ pub struct World {
     pub(crate) machines: Vec<Machine>,
     /// Whether the stations are sending.
     pub(crate) loaded: bool,
+    /// Whether those at the nodes' own addresses are among them.
+    pub(crate) loads_own_addresses: bool,
     /// The one node that a replaced machine talks to. Otherwise chance decides for each packet.
     pub(crate) replaced_peer: Option<NodeIndex>,
     /// Whether an operator will accept a loss of records, should a cell ask for that at the end.
@@ -42,6 +44,7 @@ impl World {
             env,
             machines,
             loaded: false,
+            loads_own_addresses: true,
             replaced_peer: None,
             accepts_loss: false,
             operator: None,
@@ -55,6 +58,11 @@ impl World {
     /// Starts or stops the stations' own traffic.
     pub fn set_loaded(&mut self, loaded: bool) {
         self.loaded = loaded;
+    }
+
+    /// Starts the traffic of the stations at floating addresses alone, as in a retrofitted hall.
+    pub fn load_floating_addresses(&mut self) {
+        (self.loaded, self.loads_own_addresses) = (true, false);
     }
 
     /// Changes the mean time between one station's bursts.

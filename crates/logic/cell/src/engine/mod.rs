@@ -207,13 +207,14 @@ impl<J: Journal> Engine<J> {
     fn set_time(&mut self, now: Now) {
         // A running engine is woken at least once a beat.
         let gap = now.instant.since(self.host.now.instant);
+        self.host.now = Now { instant: now.instant.max(self.host.now.instant), ..now };
         if gap > self.pause_min {
             self.host.slept += gap;
             if gap > self.host.timing.suspicion() {
                 self.host.woke_at = now.instant;
+                self.host.handle_stall();
             }
         }
-        self.host.now = Now { instant: now.instant.max(self.host.now.instant), ..now };
     }
 
     /// Has every cell look at everything, because something that they share has changed.

@@ -168,6 +168,9 @@ impl<J: Journal> Engine<J> {
             }
             LinkMessage::Flushed { from, until } => self.handle_stream_flushed(peer, from..until),
             LinkMessage::Full => self.host.link_mut(peer).full_at = Some(self.host.instant()),
+            LinkMessage::Stalled => {
+                self.host.base.links[peer.0].stalls.add(self.host.base.now.instant)
+            }
         }
         Ok(())
     }

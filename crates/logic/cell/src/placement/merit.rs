@@ -18,6 +18,7 @@ const HANDOVER_GAP: Duration = RETRY_GAP.saturating_mul(2);
 /// What speaks for a node, weightiest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Merit {
+    runs_without_stalls: bool,
     has_good_cable: bool,
     /// Nearly all requests arrive there. That says nothing of an address, which takes its own along.
     has_the_stations: bool,
@@ -29,7 +30,17 @@ struct Merit {
     rank: Reverse<u8>,
 }
 
+impl Merit {
+    fn soundness(self) -> (bool, bool) {
+        (self.runs_without_stalls, self.has_good_cable)
+    }
+}
+
 impl Situation {
+    pub(crate) fn has_stalling_node(&self) -> bool {
+        self.nodes().any(|it| it.health.keeps_stalling)
+    }
+
     /// The follower that should lead, if no station would notice the change now.
     pub(crate) fn better_leader(&self) -> Option<PeerIndex> {
         if self.has_long_write || self.has_slow_request || self.since_handover < HANDOVER_GAP {
@@ -46,8 +57,8 @@ impl Situation {
             let draws_addresses = !has_requests && self.addresses_held != [0; 3];
             self.is_trusted(node, if draws_addresses { Trust::Addresses } else { Trust::Lead })
                 && (has_requests || self.has_room(node))
-                // Lost packets cost such a controller more than the move does.
-                && (!self.is_move_costly || it.has_good_cable && !own.has_good_cable)
+                // Stalls and lost packets cost such a controller more than the move does.
+                && (!self.is_move_costly || it.soundness() > own.soundness())
         };
         let others = NODES.into_iter().filter_map(|node| Some((merit(node)?, node)));
         others.filter(|it| it.0 > own).filter(is_ready).max().map(|(_, node)| node)
@@ -70,6 +81,7 @@ impl Situation {
         let better = if has_it { Cable::Sound } else { Cable::Doubtful };
         let is_bad = health.cable == Cable::Bad && self.nodes().any(|it| it.health.cable >= better);
         Some(Merit {
+            runs_without_stalls: !health.keeps_stalling,
             has_good_cable: !is_bad,
             has_the_stations: false,
             is_home: health.rank == 0 && self.can_gather[node],

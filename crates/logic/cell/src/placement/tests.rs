@@ -11,6 +11,7 @@ fn healthy(rank: u8) -> Node {
         fitness: Fitness::Fit,
         connectivity: Connectivity::Steady,
         cable: Cable::Sound,
+        keeps_stalling: false,
         has_leader: true,
         bridges: false,
         lacks_source: false,
@@ -178,8 +179,8 @@ fn from_anywhere_a_sound_cell_gathers_on_its_first_node() {
 
 #[test]
 fn no_state_of_the_nodes_makes_anything_swing() {
-    const STATES: usize = 3 * 3 * 2 * 4 * 2;
-    for mut number in (0..STATES.pow(3)).step_by(599) {
+    const STATES: usize = 3 * 2 * 3 * 2 * 4 * 2;
+    for mut number in (0..STATES.pow(3)).step_by(2_393) {
         let mut digit = |base: usize| {
             let digit = number % base;
             number /= base;
@@ -188,6 +189,7 @@ fn no_state_of_the_nodes_makes_anything_swing() {
         let machines = [0, 1, 2].map(|rank| {
             let mut node = healthy(rank);
             node.health.cable = [Cable::Bad, Cable::Doubtful, Cable::Sound][digit(3)];
+            node.health.keeps_stalling = digit(2) == 0;
             node.trust = [Trust::Nothing, Trust::Lead, Trust::Addresses][digit(3)];
             node.is_full = digit(2) == 0;
             Machine { node, load: [0, 50, 400, 5_000][digit(4)], can_carry: digit(2) == 0 }

@@ -102,7 +102,7 @@ impl Replica {
             handovers: 0,
             handed_over_at: Instant::default(),
             leaving_since: None,
-            probations: Default::default(),
+            probations: [Probation::new(host.instant()); 3],
             slept: host.slept,
         }
     }
@@ -495,7 +495,8 @@ impl Replica {
         let links = PEERS.map(|peer| &host.link(self.consensus.peer_id(peer)).liveness);
         let connectivity = if !links.iter().all(|link| link.is_alive()) {
             Connectivity::Partial
-        } else if fitness == Fitness::Fit && links.iter().all(|link| link.is_steady(now)) {
+        } else if fitness == Fitness::Fit && PEERS.iter().all(|&it| self.has_steady_link(host, it))
+        {
             Connectivity::Steady
         } else {
             Connectivity::Both
@@ -509,6 +510,7 @@ impl Replica {
             fitness,
             connectivity,
             cable: self.cable(host),
+            keeps_stalling: self.keeps_stalling(host),
             has_leader: route.has_leader(),
             bridges: third_is_stranded
                 && route.term_at(peer).is_some()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::Transport;
-use qgate_consensus::{Cable, Fitness, Instant, PEERS, PeerIndex};
+use qgate_consensus::{Cable, Fitness, Health, Instant, PEERS, PeerIndex};
 
 use super::Replica;
 use crate::host::Host;
@@ -37,7 +37,8 @@ impl Replica {
             // The end of a request is mere traffic, and wouldn't bring the cell back here.
             let again_at = now + host.timing.beat();
             host.advance_at(again_at);
-        } else if !self.has_stations() {
+        } else if !self.has_stations() || situation.has_stalling_node() {
+            // Each further stall costs more than moves in a crowd do.
             self.move_by_choice(host, &situation);
         } else if now >= host.may_move_at
             && let Some(gap) = self.move_by_choice(host, &situation)
@@ -92,15 +93,18 @@ impl Replica {
 
     fn situation(&self, host: &Host) -> Situation {
         let (now, Self { consensus, gate, .. }) = (host.instant(), self);
-        let node = |index: NodeIndex, health, full_at: Option<Instant>| Node {
+        let node = |index: NodeIndex, health: Health, full_at: Option<Instant>| Node {
             health,
-            trust: self.probations[index].trust(now),
+            trust: match health.rank {
+                0 => self.probations[index].trust_at_home(now),
+                _ => self.probations[index].trust(now),
+            },
             is_full: full_at.is_some_and(|at| now < at + FULL_FOR),
         };
         let follower = |peer| {
             let link = host.link(consensus.peer_id(peer));
             let node = node(peer, consensus.possible_successor(host, peer)?, link.full_at);
-            let trust = if link.liveness.is_steady(now) { node.trust } else { Trust::Nothing };
+            let trust = if self.has_steady_link(host, peer) { node.trust } else { Trust::Nothing };
             gate.revisions.has_rules(consensus, peer).then_some(Node { trust, ..node })
         };
         let (mut addresses_held, mut can_gather) = ([0; 3], [true; 3]);
@@ -148,7 +152,10 @@ impl Replica {
         let are_lost = absences.map(|it| it.is_some_and(|since| host.has_come(since + grace)));
         let pause = host.slept - std::mem::replace(&mut self.slept, host.slept);
         let was_away = pause >= grace || are_lost == [true; 2];
-        let own = if was_away { Conduct::Failed } else { conduct(self.consensus.fitness(host)) };
+        let own = match was_away || self.keeps_stalling(host) {
+            true => Conduct::Failed,
+            false => conduct(self.consensus.fitness(host)),
+        };
         self.probations[OWN].observe(now, own);
         for peer in PEERS {
             let theirs = match absences[peer] {
@@ -167,6 +174,7 @@ impl Replica {
     fn conduct_of(&self, host: &Host, peer: PeerIndex) -> Option<Conduct> {
         let health = self.consensus.known(peer)?.health;
         let is_at_fault = (health.cable, self.cable(host)) == (Cable::Bad, Cable::Sound)
+            || health.keeps_stalling
             || health.unreached.intersects(self.gate.controllers().reached());
         Some(match self.consensus.member(peer) {
             None => Conduct::Unready,
@@ -177,6 +185,19 @@ impl Replica {
 
     pub(super) fn cable(&self, host: &Host) -> Cable {
         Cable::behind(PEERS.map(|peer| host.link(self.consensus.peer_id(peer))))
+    }
+
+    pub(super) fn keeps_stalling(&self, host: &Host) -> bool {
+        let peers = PEERS.map(|peer| &host.link(self.consensus.peer_id(peer)).stalls);
+        host.stalls.stand_out(host.instant(), peers)
+    }
+
+    /// Whether the link to `peer` is likely to stay up. A node that keeps stalling breaks both of
+    /// its own, which must not keep the other two from taking its work.
+    pub(super) fn has_steady_link(&self, host: &Host, peer: PeerIndex) -> bool {
+        host.link(self.consensus.peer_id(peer)).liveness.is_steady(host.instant())
+            || self.keeps_stalling(host)
+            || self.consensus.known(peer).is_some_and(|it| it.health.keeps_stalling)
     }
 
     pub(super) fn measure_load(&mut self, host: &mut Host) {

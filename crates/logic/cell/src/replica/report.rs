@@ -51,6 +51,7 @@ impl Replica {
             revision: revisions::last_in(self.consensus.log().applied()),
             wanted_revision: self.gate.revisions.wanted(&self.consensus),
             awaits_third_node: self.gate.revisions.awaits_third(&self.consensus),
+            keeps_stalling: self.keeps_stalling(host),
             unreached: self.gate.controllers().unreached_names(host.instant()),
             counters: Counters { terms_led, handovers, ..self.gate.counters() },
         }

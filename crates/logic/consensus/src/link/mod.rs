@@ -31,6 +31,7 @@ use self::outbox::Outbox;
 pub use self::stream::Awaited;
 use self::stream::{IncomingStream, OutgoingStream};
 use crate::priority::Priority;
+use crate::stalls::Stalls;
 use crate::wire::{self, Header, LinkMessage, Nonce};
 
 /// The sessions with one peer. Within a session, messages arrive once and in order.
@@ -51,6 +52,8 @@ pub struct Link {
     pub incoming: IncomingStream,
     /// When the peer last said that it's [full](wire::LinkMessage::Full).
     pub full_at: Option<Instant>,
+    /// Those that the peer has [told of](wire::LinkMessage::Stalled).
+    pub stalls: Stalls,
     losses: Losses,
     /// It goes before whatever the listed cells have to say.
     outbox: Outbox,
@@ -90,6 +93,7 @@ impl Link {
             outgoing: OutgoingStream::default(),
             incoming: IncomingStream::default(),
             full_at: None,
+            stalls: Stalls::default(),
             losses: Losses::default(),
             outbox: Outbox::default(),
             urgent: true,

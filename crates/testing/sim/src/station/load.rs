@@ -115,7 +115,8 @@ impl World {
     }
 
     fn is_sending(&self, station: usize) -> bool {
-        self.loaded && self.env.stations[station].port < OWN_CONNECTIONS_MAX
+        let Station { port, is_floating, .. } = self.env.stations[station];
+        self.loaded && port < OWN_CONNECTIONS_MAX && (is_floating || self.loads_own_addresses)
     }
 
     /// Writes fall on a few registers, so that some overlap and some don't, and often repeat.

@@ -9,6 +9,7 @@ mod clocks;
 mod costs;
 mod crowding;
 mod failover;
+mod halls;
 mod handover;
 mod health;
 mod lapses;

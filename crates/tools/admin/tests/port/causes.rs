@@ -150,3 +150,11 @@ fn no_advice_starts_a_node_that_may_have_missed_a_release_before_the_cables_are_
         assert!(is_safe && !starts.is_empty(), "{page} {starts:?}");
     }
 }
+
+#[test]
+fn a_node_that_keeps_stalling_is_named_at_once() {
+    let rig = Rig::start();
+    rig.edit(1, |node| node.cells[0].status.keeps_stalling = true);
+    let found = summary(&Client::new(&rig.plant).unwrap().overview().problems);
+    assert!(matches!(&found[..], [it] if it.contains(r#"keeps stalling {"b"}"#)), "{found:?}");
+}

@@ -159,6 +159,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             revision: None,
             wanted_revision: None,
             awaits_third_node: false,
+            keeps_stalling: false,
             unreached: Vec::new(),
             counters: Counters::default(),
         },

@@ -169,6 +169,11 @@ impl Found {
                           holds the disk up, or replace the node.";
             self.add(Warning, "A disk has stopped flushing", advice).node(node).cell(cell);
         }
+        if status.keeps_stalling {
+            let advice = "Its peers take its leads and addresses until that has ended. Find what \
+                          takes its cores away, such as other work, a CPU quota or a hypervisor.";
+            self.add(Warning, "Node keeps stalling", advice).node(node).cell(cell);
+        }
         for damage in &view.damage {
             let advice = "The node keeps the evidence and repairs itself if a peer has a sound \
                           copy. Check its disk, and run `qgate verify PLANT DIR...` on the cell's \
