@@ -12,10 +12,14 @@ A probe's timeout on a new connection counted as being turned away, and no resta
 ## Fix
 Only a close by the device keeps the restart back.
 
-**Still open:** bug 388 after an unanswered write, for which its file says why no rule is safe. And a paused leader's kernel keeps its connection alive, which no other node can end without a source address.
+A paused leader's kernel keeps its connection alive, which no other node can end without a source address. So `init` and `apply` refuse `max_connections = 1` with neither that nor `idle_close_ms`. Nodes still run such a file and warn of it, since a refusal at the upgrade would stop a plant that works. A device on loopback is left out: all three nodes then share its machine.
+
+With `idle_close_ms` alone, a leader that is paused while its connection is open still keeps it. That setting is for a device that other clients share, and is taken as the plant's word that it may be busy.
+
+**Still open:** bug 388 after an unanswered write, for which its file says why no rule is safe.
 
 ## Test
-`a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection` fails on 0.5.0's code, and passes. `paused_leader_keeps_only_connection` is expected to show its fault.
+`a_listener_gets_its_restart_although_a_timeout_ends_each_new_connection` fails on 0.5.0's code, and passes. `paused_leader_keeps_only_connection` was expected to show its fault. It now runs on a network, with a source address if `init` insists on one.
 
 ## Cost
 None.

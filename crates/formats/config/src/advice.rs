@@ -12,7 +12,7 @@ use crate::{Cell, Controller, FencePolicy, Node, Plant, Protocol};
 impl Plant {
     /// One sentence for each setting that deserves a second look, with what to do about it.
     pub fn warnings(&self) -> Vec<String> {
-        let mut warnings = self.shut_controllers();
+        let mut warnings = [self.shut_controllers(), self.unprotected_connections()].concat();
         if self.fence == FencePolicy::Off {
             warnings.push(
                 "fence = \"off\": a write can reach its controller late if a node is paused while \
@@ -66,6 +66,28 @@ impl Plant {
         let shut = self.controllers().filter(|(_, _, it)| it.lacks_echoes());
         shut.map(|(_, cell, it)| format!("{}/{}: {}", cell.name, it.name, Controller::LACKS_ECHOES))
             .collect()
+    }
+
+    /// One sentence for each controller whose only connection a lost leader would keep. `init` and
+    /// `apply` refuse these. Such a file still loads, since an earlier version may have written it.
+    pub fn unprotected_connections(&self) -> Vec<String> {
+        let is_at_risk = |cell: &Cell, it: &Controller| {
+            it.max_connections == Some(1)
+                && it.protocol != Protocol::Udp
+                && it.idle_close.is_zero()
+                && !(cell.source_address.is_some() && it.uses_source_address())
+                && !is_here(&it.address.host)
+        };
+        let at_risk = self.controllers().filter(|(_, cell, it)| is_at_risk(cell, it));
+        let word = |(_, cell, it): (_, &Cell, &Controller)| {
+            format!(
+                "{}/{}: with max_connections = 1, a leader that is paused or cut off would keep its \
+                 only connection, and no other node could write; have it use a source_address of \
+                 its cell, or set idle_close_ms",
+                cell.name, it.name
+            )
+        };
+        at_risk.map(word).collect()
     }
 
     /// Whether the order of a cell's writes rests on a bound on stalls that nobody has chosen.
@@ -139,10 +161,14 @@ impl Plant {
 impl Cell {
     /// Whether a long stall of the network could reorder its writes, for want of a source address.
     pub fn needs_source_address(&self) -> bool {
-        let is_here = |host: &str| is_loopback(host) || host.eq_ignore_ascii_case("localhost");
         self.source_address.is_none()
             && !self.controllers.iter().all(|it| is_here(&it.address.host))
     }
+}
+
+/// Whether a device runs on the nodes' own machine, as in a trial.
+fn is_here(host: &str) -> bool {
+    is_loopback(host) || host.eq_ignore_ascii_case("localhost")
 }
 
 impl Controller {

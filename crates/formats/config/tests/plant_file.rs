@@ -138,6 +138,22 @@ fn a_device_that_is_listed_twice_is_reported_however_it_is_spelled() {
     assert!(warnings[0].starts_with("paint/mixer has the same address as paint/oven"));
 }
 
+/// Bug 1384.
+#[test]
+fn a_device_s_only_connection_needs_a_way_to_be_freed() {
+    let count = |cell: &str, controller: &str| {
+        let text = PLANT.replacen("6001", &format!("6001\n{controller}"), 1);
+        let text = text.replacen("[[cell]]", &format!("[[cell]]\n{cell}"), 1);
+        Plant::parse(&text, "plant.toml").unwrap().unprotected_connections().len()
+    };
+    let (source, one) = ("source_address = '10.0.2.200'", "max_connections = 1");
+    assert_eq!(count("", one), 1);
+    assert_eq!(count(source, &format!("{one}\nuse_source_address = false")), 1);
+    assert_eq!(count(source, one), 0);
+    assert_eq!(count("", &format!("{one}\nidle_close_ms = 500")), 0);
+    assert_eq!(count("", "max_connections = 2"), 0);
+}
+
 #[test]
 fn keys_are_found_beside_the_file() {
     assert_eq!(plant().keys.to_str(), Some("site/keys"));

@@ -195,6 +195,8 @@ impl<'a> Change<'a> {
         }
         let admitted = change.make(&mut stored.clone())?;
         check_devices(plant)?;
+        let unprotected = plant.unprotected_connections();
+        ensure!(unprotected.is_empty(), unprotected.join("\n"));
         warn_of_moves(&admitted);
         let survey = &change.survey;
         survey.teach(&mut stored);
