@@ -10,7 +10,7 @@ One node was down, so a floating address couldn't move when its holder was cut o
 The third node remembers a station's unanswered questions for 5 s. The returning holder takes that for a present demand, sees no connection for 2 s, and concludes that stations can't reach it.
 
 ## Fix
-None. The holder would have to disregard questions from before its own return.
+A peer's word counts only once the holder has been in touch with that peer for longer than a question is remembered. A holder that really is behind a firewall therefore gives way up to 3 s later just after its start.
 
 ## Test
-The case `returning_holder_gives_its_address_up` is expected to show it.
+The case `returning_holder_gives_its_address_up` was expected to show it, and passes. A test in the simulator passed without the fix, and was left out.

@@ -13,7 +13,7 @@ from ..plant import FLOOR, NODES, PATIENCE
 from ..retrofit import retrofit
 from .cut_off_holder_keeps_address import OVEN, holder
 
-BUG, EXPECT = 1881, Expect.FAULT
+BUG, EXPECT = 1881, Expect.SOUND
 
 
 def run(trigger: bool) -> None:

@@ -1,9 +1,10 @@
 //! Whether two nodes ran through the time before a term.
 //!
 //! A node is *warm* once its process has been in a quorum, and until it has been without one for
-//! long. Every commit includes one of any two nodes, and a running process forgets none. So a term
-//! that begins with two warm nodes has lost nothing. Any other follows a *break*, and says so in its
-//! own record, which no later record can commit without.
+//! long. So is one that has run since before its chain began. Every commit includes one of any two
+//! nodes, and a running process forgets none. So a term that begins with two warm nodes has lost
+//! nothing. Any other follows a *break*, and says so in its own record, which no later record can
+//! commit without.
 
 use std::time::Duration;
 
@@ -29,6 +30,10 @@ pub(super) enum Warmth {
     Cooling {
         until: Instant,
     },
+    /// It has seen the chain empty, and no quorum yet. The first term needs no word of that.
+    Founding {
+        until: Instant,
+    },
 }
 
 impl Default for Warmth {
@@ -41,13 +46,17 @@ impl Consensus {
     /// Takes the news that this node's list of controllers has changed. Unless a leader can log that
     /// in the time of a failover, the chain will misdate it or never show it.
     pub fn handle_list_changed(&mut self, host: &Host) {
-        if let Warmth::Cooling { until } = &mut self.warmth {
+        if let Warmth::Cooling { until } | Warmth::Founding { until } = &mut self.warmth {
             *until = (*until).min(host.instant() + host.timing.deadline);
         }
     }
 
     pub(super) fn is_warm(&self) -> bool {
-        !matches!(self.warmth, Warmth::Cold { .. })
+        match self.warmth {
+            Warmth::Cold { .. } => false,
+            Warmth::Founding { .. } => self.term() > 1,
+            Warmth::InQuorum { .. } | Warmth::Cooling { .. } => true,
+        }
     }
 
     pub(super) fn advance_warmth(&mut self, host: &mut Host) {
@@ -64,9 +73,13 @@ impl Consensus {
             cold @ Warmth::Cold { doubts_until } if !host.has_come(doubts_until) => cold,
             _ if self.is_in_quorum(host) => Warmth::InQuorum { at: now },
             Warmth::InQuorum { at } => Warmth::Cooling { until: at + cooling },
+            // A member without a record has acknowledged none, so it has none to forget.
+            _ if self.phase() == Phase::Active && self.log().len() == 0 => {
+                Warmth::Founding { until: now + cooling }
+            }
             other => other,
         };
-        if let Warmth::Cooling { until } = self.warmth
+        if let Warmth::Cooling { until } | Warmth::Founding { until } = self.warmth
             && host.has_come(until)
         {
             self.warmth = Warmth::default();

@@ -48,9 +48,8 @@ fn no_single_fault_makes_one_however_long_it_lasts() {
     }
 }
 
+/// Bug 2341.
 #[test]
-// Open bug 2341.
-#[should_panic(expected = "a new cell has logged a break")]
 fn nor_does_the_loss_of_a_new_cells_first_leader() {
     for (node, wait) in (0..60).flat_map(|it| NODES.map(|node| (node, 100 * it))) {
         let mut world = World::new(Settings::default(), 0);

@@ -109,14 +109,26 @@ impl Floating {
         let since = self.recalls.deaf_since.take().unwrap_or(host.instant());
         self.recalls.deaf_since = is_deaf.then_some(since);
         // The nodes don't forget a question in the same instant, and one may have lost the last.
-        if is_deaf && host.has_come(since + DEAF_FOR) {
+        if is_deaf
+            && host.has_come(since + DEAF_FOR)
+            // A peer remembers the questions from before this node's return.
+            && self.is_sought_at_a_peer_of(Demand::MEMORY + PATIENCE, host, consensus)
+        {
             self.abandon(host);
         }
     }
 
     pub(super) fn is_sought_at_a_peer(&self, host: &Host, consensus: &Consensus) -> bool {
+        self.is_sought_at_a_peer_of(Duration::ZERO, host, consensus)
+    }
+
+    /// The same, at one that this node has been in touch with for `span`.
+    fn is_sought_at_a_peer_of(&self, span: Duration, host: &Host, consensus: &Consensus) -> bool {
         let is_sought = |it: Candidacy| it.is_sought && it.is_fit();
-        consensus.present(host).any(|(it, _)| self.peers[it].candidacy.is_some_and(is_sought))
+        consensus.present(host).any(|(it, _)| {
+            self.peers[it].candidacy.is_some_and(is_sought)
+                && host.link(consensus.peer_id(it)).liveness.alive_for(host.instant()) >= span
+        })
     }
 
     pub(super) fn abandon(&mut self, host: &mut Host) {
