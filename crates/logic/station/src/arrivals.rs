@@ -61,7 +61,10 @@ impl Session {
         let result = result.and_then(|read| {
             let Some(mut read) = read else { return Ok(None) };
             let mut has_looked = false;
-            while let Some(dated) = self.input.next_frame(&mut read, &self.settings)? {
+            while let Some(mut dated) = self.input.next_frame(&mut read, &self.settings)? {
+                if self.freshness.proof().held_since().is_some() && !self.revise(&mut dated) {
+                    continue;
+                }
                 self.enter(now.instant, (socket, &mut has_looked), (&dated, way), &mut take);
             }
             Ok(Some(self.input.keep_rest(now.instant, socket, read, &self.settings)))
@@ -116,8 +119,12 @@ impl Session {
                 (header.number, None, Some(DropReason::Replayed))
             }
         };
-        let late_at =
-            LateAt::of((header, style), came_at, self.station.timeout, self.settings.deadline);
+        let late_at = LateAt::of(
+            (header, style),
+            dated.waits_from,
+            self.station.timeout,
+            self.settings.deadline,
+        );
         let writes_ahead = self.ring.open_writes() as u32;
         let arrived =
             Arrived { header, pdu, at, came_at, early_ms, style, late_at, writes_ahead, barred };
@@ -135,7 +142,9 @@ impl Session {
             unjudged: None,
             state: FrameState::Settled,
         };
-        match take(&arrived) {
+        // Its terms only decide its receipt, and these are the strictest.
+        let logged = Taken::Write(WriteTerms { runs_once: true, ..WriteTerms::default() });
+        match if dated.is_logged { logged } else { take(&arrived) } {
             Taken::Poll => {
                 entry.state = FrameState::WaitingPoll(OpenPoll {
                     meaning: way.meaning,

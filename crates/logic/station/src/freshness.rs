@@ -86,9 +86,15 @@ impl Freshness {
         }
     }
 
+    /// Notes that its station may hold requests back since then, for want of an acknowledgement. They
+    /// count as that old until it is shown to hold none.
+    pub fn doubt_since(&mut self, now: Instant, since: Instant) {
+        self.age.doubt_since(now, since);
+    }
+
     /// Whether it may hold a backlog.
     pub fn is_in_doubt(&self) -> bool {
-        self.dating == Dating::Own && self.age.is_draining()
+        self.dating == Dating::Own && self.age.is_draining() || self.age.held_since().is_some()
     }
 
     /// Sends a probe out of turn, whose answer acknowledges as much as the station has of the

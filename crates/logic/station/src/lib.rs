@@ -25,6 +25,7 @@
 //! | `deliveries` | Says once for each write whether the station has had its answer |
 //! | `backlog`, `freshness`, `presence` | Proves a write young, and watches for a cut |
 //! | `snapshot`, `moving` | The session's encoding, and its move to another node |
+//! | `notes`, `noted`, `legacy` | What the peers are told of it, what they keep, and how an heir goes on |
 
 #![forbid(unsafe_code)]
 
@@ -36,7 +37,10 @@ mod freshness;
 mod ids;
 mod input;
 mod late;
+mod legacy;
 mod moving;
+mod noted;
+mod notes;
 mod order;
 mod pairing;
 mod presence;
@@ -52,6 +56,9 @@ pub use entry::{Access, Admitted, Header, Way, WriteTerms};
 pub use freshness::{Dating, Freshness, HANDSHAKE_TIME_MAX};
 pub use input::{BadFraming, ReadError, Scratch};
 pub use late::LateAt;
+pub use legacy::LoggedWrite;
+pub use noted::NotedConnection;
+pub use notes::{FirstNote, Note, Reading};
 pub use order::{EndedPoll, Outlook, Release, ReleasedPoll, ReleasedWrite};
 pub use session::{OUTSTANDING_MAX, Session, Settings, Station};
 pub use socket::{Position, Received, Socket, TcpState};

@@ -503,6 +503,13 @@ pub(crate) fn digest(unit: u8, pdu: &[u8]) -> u64 {
     FixedState::default().hash_one((unit, pdu))
 }
 
+impl FrameRing {
+    /// Whether it remembers a write that has had exception 10.
+    pub(crate) fn has_refused(&self) -> bool {
+        requests(self, ..).any(|it| it.request().standing == ReplyStatus::Refused)
+    }
+}
+
 impl FrameEntry {
     /// Whether no later frame can depend on it.
     pub(crate) fn is_forgotten(&self, next: u32) -> bool {

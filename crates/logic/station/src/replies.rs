@@ -45,22 +45,25 @@ impl Session {
 
     /// Sends the replies whose turn has come, as far as the socket takes them in one call.
     pub fn write(&mut self, socket: &mut impl Socket) -> io::Result<()> {
-        if self.ring.has(Phase::Answered) || !self.output.late_replies.is_empty() {
+        if self.input.unnoted.is_none() && self.has_unframed_replies() {
             self.frame_replies(socket);
         }
+        let lacks_note = self.has_unnoted_replies();
         let Output { unsent, sent, .. } = &mut self.output;
-        if !unsent.is_empty() {
-            let len = match socket.send(unsent) {
+        let sendable = self.input.unnoted.as_ref().map_or(unsent.len(), |it| it.sendable);
+        if sendable > 0 {
+            let len = match socket.send(&unsent[..sendable]) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
                 result => result?,
             };
             unsent.drain(..len);
+            self.input.unnoted.iter_mut().for_each(|it| it.sendable -= len);
             let from = std::mem::replace(sent, *sent + len as u64);
             if let Some(oldest) = self.output.leaving_from {
                 self.note_leaving(socket.instant(), oldest, from);
             }
         }
-        self.output.must_send = !self.output.unsent.is_empty();
+        self.output.must_send = !self.output.unsent.is_empty() || lacks_note;
         Ok(())
     }
 
@@ -70,8 +73,11 @@ impl Session {
     }
 
     pub(crate) fn has_replies(&self) -> bool {
-        let Output { unsent, late_replies, .. } = &self.output;
-        self.ring.has(Phase::Answered) || !unsent.is_empty() || !late_replies.is_empty()
+        self.has_unframed_replies() || !self.output.unsent.is_empty()
+    }
+
+    pub(crate) fn has_unframed_replies(&self) -> bool {
+        self.ring.has(Phase::Answered) || !self.output.late_replies.is_empty()
     }
 
     /// Gives a resend the reply that the entry at `place` has had.
@@ -94,7 +100,7 @@ impl Session {
         self.evidence.judge(&mut self.ring, place, Delivery::Undelivered);
     }
 
-    fn frame_replies(&mut self, socket: &mut impl Socket) {
+    pub(crate) fn frame_replies(&mut self, socket: &mut impl Socket) {
         let (now, framing) = (socket.instant(), self.input.framing.expect("a request has come"));
         self.evidence.mind_earlier_close(&mut self.ring, now, socket);
         let (mut answered, mut unread) = (self.ring.cursor(Phase::Answered), None);

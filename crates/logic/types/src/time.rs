@@ -70,6 +70,12 @@ pub fn micros(span: Duration) -> u32 {
     u32::try_from(nanos(span).div_ceil(1000)).unwrap_or(u32::MAX)
 }
 
+/// Whole milliseconds, rounded up.
+#[inline]
+pub fn millis_up(span: Duration) -> u32 {
+    u32::try_from(nanos(span).div_ceil(1_000_000)).unwrap_or(u32::MAX)
+}
+
 /// Saturates, without the 128 bits that [`Duration::as_nanos`] takes.
 #[inline]
 pub(crate) fn nanos(span: Duration) -> u64 {

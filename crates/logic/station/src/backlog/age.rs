@@ -97,6 +97,9 @@ pub struct Age {
     drain: Option<Drain>,
     /// Until then, or until it sends, its answers may not show what it holds back.
     hides_until: Instant,
+    /// The gate has kept the station's requests waiting since the first time, until the drain ends. It has
+    /// done so again since the second, which will take a further drain.
+    held_since: [Option<Instant>; 2],
 }
 
 /// The rounds of probes that must show no missing bytes, since a station sends more of its backlog
@@ -108,7 +111,7 @@ struct Drain {
     quiet_rounds: u32,
     /// When the present one began, and the byte that was then expected.
     began_at: Instant,
-    expected: u32,
+    expected: Option<u32>,
 }
 
 impl Age {
@@ -131,6 +134,7 @@ impl Age {
             answered_at: None,
             drain: None,
             hides_until: Instant::default(),
+            held_since: [None; 2],
         }
     }
 
@@ -241,6 +245,30 @@ impl Age {
         self.drain.is_some()
     }
 
+    /// Since when the gate itself may have kept the station's next request waiting.
+    #[inline]
+    pub fn held_since(&self) -> Option<Instant> {
+        self.held_since[0]
+    }
+
+    /// Notes such a wait.
+    pub(crate) fn doubt_since(&mut self, now: Instant, since: Instant) {
+        match &mut self.held_since {
+            [Some(_), again] => _ = again.get_or_insert(since),
+            [first, _] => {
+                *first = Some(since);
+                let (rounds_left, expected) =
+                    (DRAINING_ROUNDS, self.looked.map(|it| it.1.expected));
+                self.drain = Some(Drain { rounds_left, quiet_rounds: 0, began_at: now, expected });
+            }
+        }
+    }
+
+    /// Notes that the station's answers may not show what it has sent to another node.
+    pub(crate) fn doubt_answers(&mut self, now: Instant) {
+        self.hides_until = now + REPEAT_TIME_MAX;
+    }
+
     /// Takes a look. `is_read` says whether all that has come was handed on.
     pub fn look(
         &mut self,
@@ -249,7 +277,7 @@ impl Age {
         is_read: impl FnOnce() -> bool,
     ) -> NextLook {
         if stream.lacks_bytes() || now >= self.doubt_at() && !self.is_draining() {
-            let (rounds_left, expected) = (DRAINING_ROUNDS, stream.expected);
+            let (rounds_left, expected) = (DRAINING_ROUNDS, Some(stream.expected));
             self.drain = Some(Drain { rounds_left, quiet_rounds: 0, began_at: now, expected });
         }
         let has_retried = self.probes.unanswered > 1;
@@ -274,7 +302,8 @@ impl Age {
         self.plan(now, stream, heard.is_some() && !has_retried)
     }
 
-    fn limit(&self) -> Duration {
+    /// How old a write may be.
+    pub fn limit(&self) -> Duration {
         self.patience * 4 / 5
     }
 
@@ -297,7 +326,7 @@ impl Age {
     ) {
         let is_timely = now < sent_at + self.limit();
         let Some(drain) = self.drain.as_mut().filter(|it| sent_at >= it.began_at) else { return };
-        let is_quiet = std::mem::replace(&mut drain.expected, stream.expected) == stream.expected;
+        let is_quiet = drain.expected.replace(stream.expected) == Some(stream.expected);
         drain.began_at = now;
         if !stream.lacks_bytes() && now >= self.hides_until && is_read() {
             drain.quiet_rounds = if is_quiet { drain.quiet_rounds + 1 } else { 0 };
@@ -305,6 +334,9 @@ impl Age {
                 if drain.quiet_rounds < 2 { drain.rounds_left.max(1) - 1 } else { 0 };
             if drain.rounds_left == 0 && is_timely {
                 self.drain = None;
+                if let [_, Some(since)] = std::mem::take(&mut self.held_since) {
+                    self.doubt_since(now, since);
+                }
             }
         }
     }

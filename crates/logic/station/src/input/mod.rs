@@ -17,6 +17,8 @@ pub use self::framing::{BadFraming, ReadError};
 use self::padding::{PADDING_MAX, Padding};
 use self::passage::CarriedInput;
 pub(crate) use self::passage::SavedInput;
+use crate::legacy::Legacy;
+use crate::notes::Unnoted;
 use crate::{Received, Settings, Socket};
 
 /// What one connection may hand in before the next has its turn. More could take a lone station
@@ -54,6 +56,12 @@ pub(crate) struct Input {
     padding: Padding,
     /// Set around a move between nodes.
     passage: Option<Box<CarriedInput>>,
+    /// Set while the peers get notes.
+    pub(crate) unnoted: Option<Box<Unnoted>>,
+    /// An heir may get the requests that came before this.
+    pub(crate) noted_until: Instant,
+    /// Set for a moment after it has come from a lost holder.
+    pub(crate) legacy: Option<Box<Legacy>>,
 }
 
 /// What a read has brought, as far as it hasn't been split into frames.
@@ -71,6 +79,10 @@ pub(crate) struct Dated<'a> {
     pub(crate) at: Now,
     pub(crate) came_at: Instant,
     pub(crate) early_ms: u32,
+    /// Its station's wait for the reply counts from this.
+    pub(crate) waits_from: Instant,
+    /// It's a write that a former holder has had logged.
+    pub(crate) is_logged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +123,9 @@ impl Input {
             kept: None,
             padding: Padding::default(),
             passage: None,
+            unnoted: None,
+            noted_until: Instant::default(),
+            legacy: None,
         }
     }
 
@@ -136,6 +151,11 @@ impl Input {
 
     pub(crate) fn is_readable(&self) -> bool {
         self.state == InputState::Readable
+    }
+
+    /// Every byte that is still to be read arrived after this.
+    pub(crate) fn empty_at(&self) -> Instant {
+        self.empty_at.instant
     }
 
     pub(crate) fn has_ended(&self) -> bool {
@@ -230,6 +250,9 @@ impl Input {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => None,
             Err(error) => return Err(error),
         };
+        if let (Some(unnoted), Some(piece)) = (&mut self.unnoted, piece) {
+            unnoted.handle_read(empty_at.instant, &buffer[..piece.len]);
+        }
         // A short read empties a stream socket, which saves the call that would say so.
         let is_empty = piece.is_none_or(|it| (1..buffer.len()).contains(&it.len) && !self.hung_up);
         if is_empty {
@@ -309,7 +332,15 @@ impl Input {
             self.padding.unit = frame.unit;
         }
         self.partial_since = Instant::NEVER;
-        Ok(Some(Dated { frame, framing, at, came_at, early_ms }))
+        Ok(Some(Dated {
+            frame,
+            framing,
+            at,
+            came_at,
+            early_ms,
+            waits_from: came_at,
+            is_logged: false,
+        }))
     }
 
     /// Keeps what makes no whole frame, and says when the read's last byte came.

@@ -132,6 +132,22 @@ impl Input {
         (self.framing, self.padding) = (saved.framing, saved.padding.restore(moment));
     }
 
+    /// Begins with the `open` requests of a lost holder. Their dates are not its business.
+    pub(crate) fn inherit(&mut self, now: Now, open: &[u8]) {
+        let piece = |bytes: &[u8]| {
+            let received = Received { len: bytes.len(), last_byte: now.instant, time: now };
+            (Piece { len: bytes.len(), empty_at: now, received, has_moved: false }, bytes.to_vec())
+        };
+        let held = open.chunks(READ_BYTES_MAX).map(piece).collect();
+        self.passage = Some(Box::new(CarriedInput { held, stragglers: None }));
+        self.framing = Some(Framing::Mbap);
+    }
+
+    /// Whether it holds bytes, or another node may yet pass some on.
+    pub(crate) fn is_moving(&self) -> bool {
+        self.passage.as_ref().is_some_and(|it| !it.held.is_empty() || it.stragglers.is_some())
+    }
+
     pub(crate) fn expect_stragglers(&mut self, bytes: Range<u64>, at: Now) -> io::Result<bool> {
         let Some(it) = self.passage.as_mut().and_then(|it| it.stragglers.as_mut()) else {
             return Ok(false);
@@ -161,7 +177,7 @@ impl Input {
     }
 
     /// All that has left the socket and has not been handed on.
-    pub(super) fn unsplit(&self) -> Vec<u8> {
+    pub(crate) fn unsplit(&self) -> Vec<u8> {
         self.partial.iter().chain(self.held().flat_map(|(_, bytes)| bytes)).copied().collect()
     }
 

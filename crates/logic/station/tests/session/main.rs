@@ -5,6 +5,7 @@ mod deliveries;
 mod frames;
 mod ids;
 mod moves;
+mod notes;
 mod order;
 mod pairing;
 mod replies;
