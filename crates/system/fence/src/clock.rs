@@ -24,8 +24,20 @@ pub fn slew_max(span: Duration) -> Duration {
 /// A reading that the filter's clock will have reached by `deadline_ns`, however it is slewed.
 pub(crate) fn on_filter_clock(deadline_ns: u64) -> u64 {
     // In this order, a pause between the readings only makes the result earlier.
-    let filter_ns = read_ns(ClockId::Monotonic);
+    let filter_ns = filter_now_ns();
     convert(deadline_ns, filter_ns, now_ns())
+}
+
+/// A time no later than that at which the filter's clock read `filter_ns`.
+pub(crate) fn from_filter_clock(filter_ns: u64) -> u64 {
+    // In this order, a pause between the readings only makes the result earlier.
+    let raw_ns = now_ns();
+    // A clock that loses a quarter shows three quarters of the true span.
+    raw_ns.saturating_sub(filter_now_ns().saturating_sub(filter_ns) * 4 / 3)
+}
+
+pub(crate) fn filter_now_ns() -> u64 {
+    read_ns(ClockId::Monotonic)
 }
 
 fn convert(deadline_ns: u64, filter_ns: u64, raw_ns: u64) -> u64 {

@@ -1,4 +1,4 @@
-//! Puts the filter on an interface, finds it there, and takes it off.
+//! Puts a filter on an interface, finds it there, and takes it off.
 //!
 //! It is a `bpf` classifier on the `clsact` egress hook, first in line and under a fixed handle,
 //! so nodes that start together still end up with one copy.
@@ -31,51 +31,31 @@ pub fn installed() -> Result<Vec<Installed>, Error> {
         .collect())
 }
 
-/// Removes every fence in this network namespace, and lists them. Running nodes put theirs back.
+/// Removes every fence in this network namespace, and lists them. The filters of kept connections
+/// go too. Running nodes put theirs back.
 pub fn remove() -> Result<Vec<Installed>, Error> {
     let netlink = Netlink::open().map_err(Error::of("open a netlink socket"))?;
-    let take_off = |(interface, fence)| {
-        let failed = Error::of("remove the fence");
-        netlink.request(Message::DelFilter(filter(interface)), 0).map_err(&failed)?;
-        if filters(&netlink, interface, EGRESS)?.is_empty()
-            && filters(&netlink, interface, INGRESS)?.is_empty()
-        {
-            netlink.request(Message::DelQdisc(hook(interface)), 0).map_err(&failed)?;
+    let fences = find(&netlink)?;
+    for interface in hooked_interfaces(&netlink)? {
+        for filter in ours(&netlink, interface)? {
+            filter.take_off(&netlink, interface)?;
         }
-        Ok(fence)
-    };
-    find(&netlink)?.into_iter().map(take_off).collect()
+    }
+    Ok(fences.into_iter().map(|(_, fence)| fence).collect())
 }
 
-/// Puts the filter on `interface` unless it is there, and says whether it was missing.
+/// Puts the fence on `interface` unless it is there, and says whether it was missing.
 pub(crate) fn ensure(netlink: &Netlink, interface: u32) -> Result<bool, Error> {
-    if is_fenced(netlink, interface)? {
+    if FENCE.is_on(netlink, interface)? {
         return Ok(false);
     }
-    let occupied = |obstacle| Error::Occupied { interface: netlink.name_of(interface), obstacle };
-    let program = load()?;
-    let create = |message| match netlink.request(message, NLM_F_CREATE | NLM_F_EXCL) {
-        // Another node may have been quicker. The checks that follow tell that from a clash.
-        Err(error) if matches!(error.raw_os_error(), Some(libc::EEXIST | libc::EINVAL)) => Ok(()),
-        result => result.map(drop).map_err(Error::of("attach the fence")),
-    };
-
-    create(Message::NewQdisc(hook(interface)))?;
-    // An `ingress` discipline shares the hook's handle, and would take the filter for its own.
-    if !hooks(netlink)?.iter().any(|hook| hook.header.index == interface as i32) {
-        return Err(occupied("an `ingress` queueing discipline, where `clsact` would serve both,"));
-    }
-    create(attachment(interface, &program))?;
-    match is_fenced(netlink, interface)? {
-        true => Ok(true),
-        false => Err(occupied("another kind of filter with priority 1")),
-    }
+    FENCE.attach(netlink, interface, &load()?).map(|()| true)
 }
 
-/// Swaps the filter on `interface`, which an older release may have left, for this release's.
+/// Swaps the fence on `interface`, which an older release may have left, for this release's.
 pub(crate) fn renew(netlink: &Netlink, interface: u32) -> Result<(), Error> {
     let program = load()?;
-    let swapped = netlink.request(attachment(interface, &program), NLM_F_REPLACE);
+    let swapped = netlink.request(FENCE.attachment(interface, &program), NLM_F_REPLACE);
     swapped.map(drop).map_err(Error::of("renew the fence"))
 }
 
@@ -83,28 +63,119 @@ pub(crate) fn load() -> Result<impl AsRawFd, Error> {
     sys::load_classifier(&program::instructions()).map_err(Error::of("load the fence"))
 }
 
-const NAME: &str = "qgate-fence";
+/// The interfaces that can have one of our filters.
+pub(crate) fn hooked_interfaces(netlink: &Netlink) -> Result<Vec<u32>, Error> {
+    Ok(hooks(netlink)?.iter().map(|hook| hook.header.index as u32).collect())
+}
+
 const HOOK_KIND: &str = "clsact";
 const PRIORITY: u32 = 1;
 const EGRESS: TcHandle = TcHandle::new(u16::MAX, TcHandle::MIN_EGRESS);
 const INGRESS: TcHandle = TcHandle::new(u16::MAX, TcHandle::MIN_INGRESS);
+/// Its handle is the marks' tag, so a later format can stand beside it.
+const FENCE: Filter = Filter { name: "qgate-fence", side: EGRESS, handle: TAG };
 
-fn attachment(interface: u32, program: &impl AsRawFd) -> Message {
-    let mut message = filter(interface);
-    let options = [
-        TcFilterBpfOption::ProgFd(program.as_raw_fd() as u32),
-        TcFilterBpfOption::ProgName(NAME.to_owned()),
-        TcFilterBpfOption::Flags(TcBpfFlags::DirectAction),
-    ];
-    message.attributes.push(TcAttribute::Options(options.map(TcOption::Bpf).into()));
-    Message::NewFilter(message)
+/// Names one of our filters on any interface.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Filter {
+    name: &'static str,
+    side: TcHandle,
+    handle: u32,
+}
+
+impl Filter {
+    /// That of one node's kept connections. Its handle is never the fence's.
+    pub(crate) fn guard(owner: u32) -> Self {
+        Self { name: "qgate-guard", side: EGRESS, handle: owner | 1 << 31 }
+    }
+
+    /// Puts `program` on `interface`, in place of any that this names.
+    pub(crate) fn attach(
+        self,
+        netlink: &Netlink,
+        interface: u32,
+        program: &impl AsRawFd,
+    ) -> Result<(), Error> {
+        let occupied =
+            |obstacle| Error::Occupied { interface: netlink.name_of(interface), obstacle };
+        let create = |message, flag| match netlink.request(message, NLM_F_CREATE | flag) {
+            // Another node may have been quicker. The checks that follow tell that from a clash.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EEXIST | libc::EINVAL)) => {
+                Ok(())
+            }
+            result => result.map(drop).map_err(Error::of("attach the fence")),
+        };
+
+        create(Message::NewQdisc(hook(interface)), NLM_F_EXCL)?;
+        // An `ingress` discipline shares the hook's handle, and would take the filter for its own.
+        if !hooked_interfaces(netlink)?.contains(&interface) {
+            return Err(occupied(
+                "an `ingress` queueing discipline, where `clsact` would serve both,",
+            ));
+        }
+        create(self.attachment(interface, program), NLM_F_REPLACE)?;
+        match self.is_on(netlink, interface)? {
+            true => Ok(()),
+            false => Err(occupied("another kind of filter with priority 1")),
+        }
+    }
+
+    pub(crate) fn is_on(self, netlink: &Netlink, interface: u32) -> Result<bool, Error> {
+        Ok(filters(netlink, interface, self.side)?.iter().any(|it| self.is(it)))
+    }
+
+    /// Removes it, and the hook too if that has no other filter.
+    pub(crate) fn take_off(self, netlink: &Netlink, interface: u32) -> Result<(), Error> {
+        let failed = Error::of("remove the fence");
+        netlink.request(Message::DelFilter(self.message(interface)), 0).map_err(&failed)?;
+        if filters(netlink, interface, EGRESS)?.is_empty()
+            && filters(netlink, interface, INGRESS)?.is_empty()
+        {
+            netlink.request(Message::DelQdisc(hook(interface)), 0).map_err(&failed)?;
+        }
+        Ok(())
+    }
+
+    fn is(self, listed: &TcMessage) -> bool {
+        let name = TcOption::Bpf(TcFilterBpfOption::ProgName(self.name.to_owned()));
+        let names_us = |attribute: &TcAttribute| matches!(attribute, TcAttribute::Options(options) if options.contains(&name));
+        listed.header.handle == self.handle.into() && listed.attributes.iter().any(names_us)
+    }
+
+    fn attachment(self, interface: u32, program: &impl AsRawFd) -> Message {
+        let mut message = self.message(interface);
+        let options = [
+            TcFilterBpfOption::ProgFd(program.as_raw_fd() as u32),
+            TcFilterBpfOption::ProgName(self.name.to_owned()),
+            TcFilterBpfOption::Flags(TcBpfFlags::DirectAction),
+        ];
+        message.attributes.push(TcAttribute::Options(options.map(TcOption::Bpf).into()));
+        Message::NewFilter(message)
+    }
+
+    fn message(self, interface: u32) -> TcMessage {
+        let mut message = TcMessage::with_index(interface as i32);
+        message.header.parent = self.side;
+        message.header.handle = self.handle.into();
+        message.header.info = PRIORITY << 16 | u32::from((libc::ETH_P_ALL as u16).to_be());
+        message.attributes.push(TcAttribute::Kind(TcFilterBpf::KIND.to_owned()));
+        message
+    }
+}
+
+/// The filters that any node has put on `interface`.
+fn ours(netlink: &Netlink, interface: u32) -> Result<Vec<Filter>, Error> {
+    let name = |listed: &TcMessage| {
+        [FENCE, Filter::guard(listed.header.handle.into())].into_iter().find(|it| it.is(listed))
+    };
+    Ok(filters(netlink, interface, EGRESS)?.iter().filter_map(name).collect())
 }
 
 fn find(netlink: &Netlink) -> Result<Vec<(u32, Installed)>, Error> {
     let mut found = Vec::new();
     for hook in hooks(netlink)? {
         let index = hook.header.index as u32;
-        if is_fenced(netlink, index)? {
+        if FENCE.is_on(netlink, index)? {
             let drops = hook.attributes.iter().find_map(|attribute| match attribute {
                 TcAttribute::Stats(stats) => Some(stats.drops),
                 _ => None,
@@ -114,15 +185,6 @@ fn find(netlink: &Netlink) -> Result<Vec<(u32, Installed)>, Error> {
         }
     }
     Ok(found)
-}
-
-fn is_fenced(netlink: &Netlink, interface: u32) -> Result<bool, Error> {
-    let name = TcOption::Bpf(TcFilterBpfOption::ProgName(NAME.to_owned()));
-    let names_us = |attribute: &TcAttribute| matches!(attribute, TcAttribute::Options(options) if options.contains(&name));
-    let is_ours = |filter: &TcMessage| {
-        filter.header.handle == TAG.into() && filter.attributes.iter().any(names_us)
-    };
-    Ok(filters(netlink, interface, EGRESS)?.iter().any(is_ours))
 }
 
 fn hooks(netlink: &Netlink) -> Result<Vec<TcMessage>, Error> {
@@ -152,15 +214,5 @@ fn hook(interface: u32) -> TcMessage {
     message.header.parent = TcHandle::CLSACT;
     message.header.handle = TcHandle::new(u16::MAX, 0);
     message.attributes.push(TcAttribute::Kind(HOOK_KIND.to_owned()));
-    message
-}
-
-/// Names our filter. Its handle is the marks' tag, so a later format can stand beside it.
-fn filter(interface: u32) -> TcMessage {
-    let mut message = TcMessage::with_index(interface as i32);
-    message.header.parent = EGRESS;
-    message.header.handle = TAG.into();
-    message.header.info = PRIORITY << 16 | u32::from((libc::ETH_P_ALL as u16).to_be());
-    message.attributes.push(TcAttribute::Kind(TcFilterBpf::KIND.to_owned()));
     message
 }

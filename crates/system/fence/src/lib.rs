@@ -8,11 +8,15 @@
 //!
 //! A node calls [`Fence::raise`] once, then asks [`Fence::cover`] about each controller.
 //! [`installed`] and [`remove`] serve the operator.
+//!
+//! [`Guards`] has the other filter, which lets a station's connection outlive its node.
 
+mod assembler;
 mod check;
 mod clock;
 mod error;
 mod filter;
+mod guard;
 mod keeper;
 mod mark;
 mod program;
@@ -22,5 +26,6 @@ mod tunnel;
 pub use clock::{now_ns, slew_max};
 pub use error::Error;
 pub use filter::{Installed, installed, remove};
+pub use guard::{AFTERLIFE, Guard, Guards};
 pub use keeper::{Cover, Fence, Mode, Policy, Route};
 pub use mark::{HORIZON, Mark};

@@ -7,6 +7,10 @@ use qgate_cell::{Instant, Now, SocketState, Stragglers};
 use qgate_station::Socket;
 use qgate_types::EntryId;
 
+/// A station's bytes as another node has copied them. Their date is that node's incarnation, and a
+/// time on its clock that is no later than their arrival there.
+type Copied = (Option<(u64, Instant)>, Vec<u8>);
+
 /// The sockets on which stations reach one shard. No call blocks, and dropping a socket closes it.
 pub trait Network {
     /// A socket on which stations connect.
@@ -124,11 +128,11 @@ pub trait Network {
     }
 
     /// Shows that the loop is turning. While it isn't, the peers get copies of the guarded requests.
-    fn beat(&mut self) {}
+    fn beat(&mut self, _incarnation: u64) {}
 
     /// This node's copies of a station's bytes from that number on, as far as they have no gap. Each
-    /// has a time no later than its arrival at the former holder, unless it was a repeat.
-    fn overheard(&mut self, _: &Self::Socket, _from: u32) -> Vec<(Option<Instant>, Vec<u8>)> {
+    /// has a date, unless it was a repeat.
+    fn overheard(&mut self, _: &Self::Socket, _from: u32) -> Vec<Copied> {
         Vec::new()
     }
 

@@ -1,6 +1,7 @@
 //! The system calls of the stations' side. Its logic is in [`qgate_shard`] and [`qgate_station`].
 
 mod arrival;
+mod keeping;
 mod port;
 mod socket;
 mod stamped;
@@ -23,6 +24,7 @@ pub(crate) use qgate_shard::Room;
 use qgate_station::backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
+pub(crate) use self::keeping::start_filter;
 pub(crate) use self::port::StationPort;
 use self::socket::StationSocket;
 use self::tcp::TcpSocket;
@@ -178,9 +180,55 @@ impl Network for StationSockets {
             let port = at.udp.as_ref().ok_or(io::ErrorKind::Unsupported)?;
             return Ok(StationSocket::Udp(port.adopt(state.station)?.into()));
         }
-        let socket = qgate_address::adopt(at.tcp.local_addr()?, state)?;
+        let own = at.tcp.local_addr()?;
+        keeping::filter().inspect(|it| it.forget(own, state.station));
+        let socket = qgate_address::adopt(own, state)?;
         set_connection_options(&socket)?;
         wrap(socket.into()).map(StationSocket::Tcp)
+    }
+
+    fn guard(&mut self, socket: &mut StationSocket) -> io::Result<SocketState> {
+        let (socket, filter) =
+            socket.plain().zip(keeping::filter()).ok_or(io::ErrorKind::Unsupported)?;
+        socket.guard(filter)
+    }
+
+    fn allow(
+        &mut self,
+        socket: &mut StationSocket,
+        end: u32,
+        acknowledges: bool,
+    ) -> Option<Instant> {
+        socket.plain()?.allow(end, acknowledges)
+    }
+
+    fn unguard(&mut self, socket: &mut StationSocket) {
+        socket.plain().into_iter().for_each(TcpSocket::unguard);
+    }
+
+    fn abandon(&mut self, socket: &mut StationSocket) {
+        socket.plain().into_iter().for_each(TcpSocket::abandon);
+    }
+
+    fn inherit(&mut self, at: &StationPort, state: &SocketState) -> io::Result<StationSocket> {
+        let mut socket = self.adopt(at, state)?;
+        socket.plain().ok_or(io::ErrorKind::Unsupported)?.inherit(state)?;
+        Ok(socket)
+    }
+
+    fn remind(
+        &mut self,
+        socket: &mut StationSocket,
+        state: &SocketState,
+        missing: Option<[u32; 2]>,
+    ) {
+        socket.plain().into_iter().for_each(|it| it.remind(state, missing));
+    }
+
+    fn disown(&mut self, socket: StationSocket, station: SocketAddr) {
+        if let StationSocket::Tcp(it) = socket {
+            it.disown(station);
+        }
     }
 }
 

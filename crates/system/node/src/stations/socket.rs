@@ -17,6 +17,13 @@ pub(crate) enum StationSocket {
     Tls(Box<TlsStation>),
 }
 
+impl StationSocket {
+    /// The connection, if it's plain TCP. No other kind can outlive its node.
+    pub(super) fn plain(&mut self) -> Option<&mut TcpSocket> {
+        if let Self::Tcp(it) = self { Some(it) } else { None }
+    }
+}
+
 macro_rules! with_each {
     ($socket:expr, $it:ident => $call:expr) => {
         match $socket {

@@ -122,6 +122,7 @@ impl Supervisor {
         let owed_notes = OwedNotes::load(&options.data)?;
         let lapses = lapses::Lapses::load(&options.data)?;
         let (addresses, fence) = prepare_network(&setup, &options)?;
+        crate::stations::start_filter(&options.data);
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = own_ports::listen(address, "peers")?;
         let history = HistoryServices::start(&store, shared.clone());

@@ -1,0 +1,203 @@
+//! The instructions of the filter on what leaves for a guarded connection.
+
+use std::mem::offset_of;
+use std::os::fd::AsRawFd;
+
+use super::AFTERLIFE;
+use super::table::{Entry, Table};
+use crate::assembler::Register::{R0, R1, R2, R3, R4, R5, R6, R7, R8, R9, R10};
+use crate::assembler::*;
+
+type Op = crate::assembler::Op<Label>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Label {
+    Live,
+    Ended,
+    Void,
+    Reset,
+    Drop,
+    Pass,
+}
+
+/// Keeps from a station whatever its connection's heir could not go on from.
+pub(super) fn egress(table: &Table) -> Vec<Instruction> {
+    let mut ops = Vec::from(load_headers());
+    ops.extend(find_entry(table, IP_ADDRESSES));
+    ops.extend([
+        Op::Load(BYTE, R8, (R10, TCP_FLAGS)),
+        Op::Load(DOUBLE_WORD, R9, (R7, ENDED_AT)),
+        Op::Jump(EQUAL, R9, 0, Label::Live),
+        // Its socket is gone, and the kernel would reset whatever still comes here.
+        Op::Jump(ANY_BIT, R8, SYN, Label::Void),
+        Op::Call(KTIME_GET_NS),
+        Op::Subtract(R0, R9),
+        Op::Jump(SIGNED_LESS, R0, AFTERLIFE.as_nanos() as u32, Label::Drop),
+        Op::Jump(ALWAYS, R0, 0, Label::Pass),
+        // A new connection has the same ends.
+        Op::Here(Label::Void),
+        Op::Alu(MOVE, R0, 1),
+        Op::Jump(ALWAYS, R0, 0, Label::Ended),
+        Op::Here(Label::Live),
+        Op::Jump(ANY_BIT, R8, SYN, Label::Pass),
+        Op::Jump(ANY_BIT, R8, RST, Label::Reset),
+        Op::Jump(ANY_BIT, R8, FIN, Label::Drop),
+        Op::Load(WORD, R8, (R10, TCP_ACKNOWLEDGEMENT)),
+        Op::Swap(R8, 32),
+    ]);
+    ops.extend(pass_if_allowed());
+    // The process stores a new limit and then takes this time. So the limit is read once more.
+    ops.extend([
+        Op::Call(KTIME_GET_NS),
+        Op::Copy(R1, R0),
+        Op::Alu(MOVE, R0, 0),
+        Op::CompareExchange((R7, WITHHELD_AT), R1),
+    ]);
+    ops.extend(pass_if_allowed());
+    ops.extend(data_length());
+    ops.extend([
+        // With a lower number, a bare segment would pass for a sign of loss.
+        Op::Jump(EQUAL, R0, 0, Label::Drop),
+        Op::Swap(R9, 32),
+        Op::Copy(R1, R6),
+        Op::Alu(MOVE, R2, in_frame(TCP_CHECKSUM)),
+        Op::Load(WORD, R3, (R10, TCP_ACKNOWLEDGEMENT)),
+        Op::Copy(R4, R9),
+        Op::Alu(MOVE, R5, 4),
+        Op::Call(L4_CSUM_REPLACE),
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Drop),
+        Op::Store(WORD, (R10, TCP_ACKNOWLEDGEMENT), R9),
+    ]);
+    ops.extend(store_bytes(in_frame(TCP_ACKNOWLEDGEMENT), TCP_ACKNOWLEDGEMENT, 4));
+    ops.extend([
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Drop),
+        Op::Jump(ALWAYS, R0, 0, Label::Pass),
+        // A guarded socket doesn't linger, so its end always shows as a reset.
+        Op::Here(Label::Reset),
+        Op::Call(KTIME_GET_NS),
+        Op::Here(Label::Ended),
+        Op::Store(DOUBLE_WORD, (R7, ENDED_AT), R0),
+        Op::Jump(ANY_BIT, R8, SYN, Label::Pass),
+        Op::Here(Label::Drop),
+        Op::Alu(MOVE, R0, TC_ACT_STOLEN),
+        Op::Exit,
+        Op::Here(Label::Pass),
+        Op::Alu(MOVE, R0, TC_ACT_UNSPEC as u32),
+        Op::Exit,
+    ]);
+    assemble(&ops)
+}
+
+/// Copies the headers to the stack, and passes all but TCP over plain IPv4 over Ethernet.
+fn load_headers() -> [Op; 19] {
+    [
+        Op::Copy(R6, R1),
+        Op::Field(R2, SKB_PROTOCOL),
+        Op::Jump(NOT_EQUAL, R2, IPV4, Label::Pass),
+        Op::Alu(MOVE, R2, 0),
+        Op::Copy(R3, R10),
+        Op::Alu(ADD, R3, FRAME as u32),
+        Op::Alu(MOVE, R4, in_frame(0)),
+        Op::Call(SKB_LOAD_BYTES),
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Pass),
+        Op::Load(HALF_WORD, R0, (R10, ETHER_TYPE)),
+        Op::Jump(NOT_EQUAL, R0, IPV4, Label::Pass),
+        Op::Load(BYTE, R0, (R10, IP)),
+        Op::Jump(NOT_EQUAL, R0, 0x45, Label::Pass),
+        Op::Load(BYTE, R0, (R10, IP_PROTOCOL)),
+        Op::Jump(NOT_EQUAL, R0, libc::IPPROTO_TCP as u32, Label::Pass),
+        Op::Load(HALF_WORD, R0, (R10, IP_FRAGMENT)),
+        Op::Swap(R0, 16),
+        Op::Alu(AND, R0, FRAGMENT_BITS),
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Pass),
+    ]
+}
+
+/// Has r7 point to the entry whose key lies at `key` on the stack, or passes the packet.
+fn find_entry(table: &Table, key: i16) -> [Op; 10] {
+    [
+        Op::Map(table.places.as_raw_fd()),
+        Op::Copy(R2, R10),
+        Op::Alu(ADD, R2, key as u32),
+        Op::Call(MAP_LOOKUP_ELEM),
+        Op::Jump(EQUAL, R0, 0, Label::Pass),
+        Op::Map(table.entries.as_raw_fd()),
+        Op::Copy(R2, R0),
+        Op::Call(MAP_LOOKUP_ELEM),
+        Op::Jump(EQUAL, R0, 0, Label::Pass),
+        Op::Copy(R7, R0),
+    ]
+}
+
+/// Passes the packet unless the number in r8 is beyond the limit, which it leaves in r9.
+fn pass_if_allowed() -> [Op; 4] {
+    [
+        Op::Load(WORD, R9, (R7, ALLOWED)),
+        Op::Copy(R0, R8),
+        Op::Subtract(R0, R9),
+        Op::Jump32(SIGNED_AT_MOST, R0, 0, Label::Pass),
+    ]
+}
+
+/// Leaves the length of the segment's data in r0.
+fn data_length() -> [Op; 7] {
+    [
+        Op::Load(HALF_WORD, R0, (R10, IP_LENGTH)),
+        Op::Swap(R0, 16),
+        Op::Load(BYTE, R1, (R10, TCP_DATA_OFFSET)),
+        Op::Alu(RIGHT_SHIFT, R1, 4),
+        Op::Alu(LEFT_SHIFT, R1, 2),
+        Op::Alu(ADD, R1, (TCP - IP) as u32),
+        Op::Subtract(R0, R1),
+    ]
+}
+
+/// Writes so many bytes from the stack to this place in the packet.
+fn store_bytes(place: u32, from: i16, len: u32) -> [Op; 7] {
+    [
+        Op::Copy(R1, R6),
+        Op::Alu(MOVE, R2, place),
+        Op::Copy(R3, R10),
+        Op::Alu(ADD, R3, from as u32),
+        Op::Alu(MOVE, R4, len),
+        Op::Alu(MOVE, R5, 0),
+        Op::Call(SKB_STORE_BYTES),
+    ]
+}
+
+/// Where a field of the stack's copy lies in the packet.
+const fn in_frame(field: i16) -> u32 {
+    (field - FRAME) as u32
+}
+
+// The headers' places on the stack, where the IP header is aligned.
+const FRAME: i16 = -54;
+const ETHER_TYPE: i16 = FRAME + 12;
+const IP: i16 = -40;
+const IP_LENGTH: i16 = IP + 2;
+const IP_FRAGMENT: i16 = IP + 6;
+const IP_PROTOCOL: i16 = IP + 9;
+/// The ports follow, so an outgoing segment's key lies here.
+const IP_ADDRESSES: i16 = IP + 12;
+const TCP: i16 = -20;
+const TCP_ACKNOWLEDGEMENT: i16 = TCP + 8;
+const TCP_DATA_OFFSET: i16 = TCP + 12;
+const TCP_FLAGS: i16 = TCP + 13;
+const TCP_CHECKSUM: i16 = TCP + 16;
+
+const ALLOWED: i16 = offset_of!(Entry, allowed) as i16;
+const WITHHELD_AT: i16 = offset_of!(Entry, withheld_at) as i16;
+const ENDED_AT: i16 = offset_of!(Entry, ended_at) as i16;
+
+const IPV4: u32 = (libc::ETH_P_IP as u16).to_be() as u32;
+const FRAGMENT_BITS: u32 = 0x3fff;
+const FIN: u32 = 1;
+const SYN: u32 = 2;
+const RST: u32 = 4;
+
+const MAP_LOOKUP_ELEM: u32 = 1;
+const SKB_STORE_BYTES: u32 = 9;
+const L4_CSUM_REPLACE: u32 = 11;
+const SKB_LOAD_BYTES: u32 = 26;
+/// Discards a packet, and tells TCP that it has left. A plain drop would count as congestion.
+const TC_ACT_STOLEN: u32 = 4;

@@ -1,0 +1,127 @@
+//! The guarded connections, in two maps that the process shares with its filters.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+
+use qgate_priority::Mutex;
+
+use super::AFTERLIFE;
+use crate::clock::filter_now_ns;
+use crate::sys::{self, Shared, SharedArray};
+
+const ENTRIES: u32 = 1 << 16;
+
+/// A connection's addresses and ports, as they lie in a segment that leaves the node.
+pub(super) type Key = [u8; 12];
+
+/// What the filters know of one connection. Times are on their clock, and zero is none.
+#[repr(C)]
+pub(super) struct Entry {
+    /// The station gets no acknowledgement beyond this number.
+    pub(super) allowed: AtomicU32,
+    /// When one was first dropped or lowered.
+    pub(super) withheld_at: AtomicU64,
+    /// When its socket ended.
+    pub(super) ended_at: AtomicU64,
+}
+
+#[expect(unsafe_code, reason = "the kernel writes to this memory")]
+// SAFETY: it has only atomic integers.
+unsafe impl Shared for Entry {}
+
+pub(super) struct Table {
+    /// Gives each key its place in `entries`.
+    pub(super) places: OwnedFd,
+    pub(super) entries: SharedArray<Entry>,
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    /// The same as the kernel's map.
+    places: HashMap<Key, u32>,
+    /// How many places have ever been in use.
+    used: u32,
+    /// The oldest is taken first, since a filter may still be reading the newest.
+    free: VecDeque<u32>,
+    /// Those that are in their afterlife, oldest first.
+    abandoned: VecDeque<(Key, u32)>,
+}
+
+pub(super) fn key(own: SocketAddrV4, station: SocketAddrV4) -> Key {
+    let mut key = [0; 12];
+    key[..4].copy_from_slice(&own.ip().octets());
+    key[4..8].copy_from_slice(&station.ip().octets());
+    key[8..10].copy_from_slice(&own.port().to_be_bytes());
+    key[10..].copy_from_slice(&station.port().to_be_bytes());
+    key
+}
+
+impl Table {
+    pub(super) fn new() -> io::Result<Self> {
+        let places = sys::create_hash_map::<Key, u32>(ENTRIES)?;
+        Ok(Self { places, entries: SharedArray::new(ENTRIES)?, book: Mutex::default() })
+    }
+
+    /// Makes an entry, which replaces any that an earlier connection with these ends has left.
+    pub(super) fn add(&self, key: Key, allowed: u32) -> io::Result<u32> {
+        let mut book = self.book.lock();
+        let place = match book.free.pop_front() {
+            Some(place) => place,
+            None if book.used == ENTRIES => return Err(io::ErrorKind::QuotaExceeded.into()),
+            None => (book.used, book.used += 1).0,
+        };
+        let entry = self.entries.get(place);
+        entry.allowed.store(allowed, Ordering::SeqCst);
+        entry.withheld_at.store(0, Ordering::SeqCst);
+        entry.ended_at.store(0, Ordering::SeqCst);
+        sys::set_in_map(&self.places, &key, Some(&place))
+            .inspect_err(|_| book.free.push_back(place))?;
+        book.places.insert(key, place);
+        Ok(place)
+    }
+
+    /// Gives a place back. If its socket has ended, its entry first serves out its afterlife.
+    pub(super) fn release(&self, key: Key, place: u32, is_abandoned: bool) {
+        let mut book = self.book.lock();
+        match is_abandoned {
+            true => book.abandoned.push_back((key, place)),
+            false => self.free(&mut book, key, place),
+        }
+    }
+
+    /// Has the filters forget these ends.
+    pub(super) fn forget(&self, key: Key) {
+        self.unlist(&mut self.book.lock(), key);
+    }
+
+    /// Frees the entries whose afterlife is over.
+    pub(super) fn sweep(&self) {
+        let is_over = |&mut (_, place): &mut (Key, u32)| {
+            let ended_at = self.entries.get(place).ended_at.load(Ordering::Relaxed);
+            filter_now_ns().saturating_sub(ended_at) > AFTERLIFE.as_nanos() as u64
+        };
+        // An event loop may wait for the lock, so it's taken anew for each.
+        while let mut book = self.book.lock()
+            && let Some((key, place)) = book.abandoned.pop_front_if(is_over)
+        {
+            self.free(&mut book, key, place);
+        }
+    }
+
+    fn free(&self, book: &mut Book, key: Key, place: u32) {
+        if book.places.get(&key) == Some(&place) {
+            self.unlist(book, key);
+        }
+        book.free.push_back(place);
+    }
+
+    fn unlist(&self, book: &mut Book, key: Key) {
+        if book.places.remove(&key).is_some() {
+            _ = sys::set_in_map::<_, u32>(&self.places, &key, None);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The system calls that let a station's connection outlive its node.
+
+#[cfg(test)]
+mod tests;
+mod voice;
+
+use std::io;
+use std::net::{SocketAddr, SocketAddrV4};
+use std::path::Path;
+use std::sync::{Once, OnceLock};
+use std::time::Duration;
+
+use qgate_address::Position;
+use qgate_cell::{Instant, SocketState};
+use qgate_device_io::tcp_info;
+use qgate_fence::{Guard, Guards};
+use socket2::SockRef;
+
+use self::voice::Voice;
+use super::tcp::TcpSocket;
+
+/// The filter for this node's kept connections, or why it has none.
+pub(super) struct Filter(Result<Guards, qgate_fence::Error>);
+
+static FILTER: OnceLock<Filter> = OnceLock::new();
+
+/// Loads the filter that all loops share, for the node that has this data folder.
+pub(crate) fn start_filter(folder: &Path) {
+    FILTER.get_or_init(|| Filter::start(folder));
+}
+
+pub(super) fn filter() -> Option<&'static Filter> {
+    FILTER.get()
+}
+
+/// What a guarded or inherited connection has beside its socket.
+pub(super) struct Kept {
+    pub(super) voice: Voice,
+    guard: Option<Guard>,
+}
+
+impl Filter {
+    fn start(folder: &Path) -> Self {
+        let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
+        Self(Guards::start(folder.as_os_str().as_encoded_bytes()))
+    }
+
+    /// Lets a connection that comes back to this node speak again.
+    pub(super) fn forget(&self, own: SocketAddr, station: SocketAddr) {
+        if let (Ok(guards), Ok([own, station])) = (&self.0, ends(own, station)) {
+            guards.forget(own, station);
+        }
+    }
+
+    /// A node that keeps no connection doesn't miss the filter, so only now is its lack reported.
+    fn guards(&self) -> io::Result<&Guards> {
+        static WARNING: Once = Once::new();
+        self.0.as_ref().map_err(|error| {
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    %error,
+                    "this node's connections will be reset if it fails; to keep them it needs \
+                     Linux 5.12 and CAP_BPF"
+                );
+            });
+            io::ErrorKind::Unsupported.into()
+        })
+    }
+}
+
+impl TcpSocket {
+    pub(super) fn guard(&mut self, filter: &Filter) -> io::Result<SocketState> {
+        let (guards, own) = (filter.guards()?, self.stream.local_addr()?);
+        let ends = ends(own, self.stream.peer_addr()?)?;
+        let described = qgate_address::park(&self.stream, &tcp_info(&self.stream));
+        let socket = SockRef::from(&self.stream);
+        socket.set_keepalive(true)?;
+        let state = described?;
+        qgate_address::unpark(&self.stream)?;
+        let guard = match self.kept.as_mut().and_then(|it| it.guard.take()) {
+            Some(guard) => guard,
+            None => guards.guard(ends[0], ends[1], state.sequences[0])?,
+        };
+        socket.set_linger(Some(Duration::ZERO))?;
+        self.kept = Some(Box::new(Kept { voice: Voice::new(own, &state), guard: Some(guard) }));
+        Ok(state)
+    }
+
+    pub(super) fn allow(&mut self, end: u32, acknowledges: bool) -> Option<Instant> {
+        let Kept { voice, guard } = self.kept.as_deref()?;
+        let withheld_at = guard.as_ref()?.allow(end)?;
+        if acknowledges {
+            // If it's lost, the station repeats its bytes, and the kernel answers those.
+            _ = voice.acknowledge(&self.stream, end);
+        }
+        Some(Instant(withheld_at))
+    }
+
+    pub(super) fn unguard(&mut self) {
+        let Some(Kept { voice, guard }) = self.kept.as_deref_mut() else { return };
+        let is_owed = guard.take().is_some_and(|it| it.is_withholding());
+        if !self.is_reset {
+            _ = SockRef::from(&self.stream).set_linger(None);
+        }
+        if is_owed && let Ok(position) = Position::of(&self.stream, &tcp_info(&self.stream), 0) {
+            _ = voice.acknowledge(&self.stream, position.expected);
+        }
+    }
+
+    pub(super) fn abandon(&mut self) {
+        if let Some(guard) = self.kept.take().and_then(|it| it.guard) {
+            guard.abandon();
+        }
+        _ = qgate_address::silence(&self.stream);
+    }
+
+    /// Takes note that the socket has just been made from a lost holder's `state`.
+    pub(super) fn inherit(&mut self, state: &SocketState) -> io::Result<()> {
+        let voice = Voice::new(self.stream.local_addr()?, state);
+        self.kept = Some(Box::new(Kept { voice, guard: None }));
+        Ok(())
+    }
+
+    pub(super) fn remind(&self, state: &SocketState, missing: Option<[u32; 2]>) {
+        let Some(Kept { voice, .. }) = self.kept.as_deref() else { return };
+        // The heir asks again, and in the end resets.
+        _ = match missing {
+            None => voice.repeat(&self.stream, state),
+            Some(range) => voice.ask_for(&self.stream, range),
+        };
+    }
+
+    pub(super) fn disown(mut self, station: SocketAddr) {
+        let ends = self.stream.local_addr().and_then(|own| ends(own, station));
+        self.reset_on_close();
+        drop(self);
+        // The station ignores that reset if it has had bytes which this node knows nothing of.
+        _ = ends.and_then(|[own, station]| qgate_address::tickle(own, station));
+    }
+}
+
+/// Only IPv4 addresses float by themselves.
+fn ends(own: SocketAddr, station: SocketAddr) -> io::Result<[SocketAddrV4; 2]> {
+    match (own, station) {
+        (SocketAddr::V4(own), SocketAddr::V4(station)) => Ok([own, station]),
+        _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}
