@@ -58,6 +58,11 @@ impl LostTime {
         Self { stall_min: deadline / STALLS_PER_DEADLINE, ..Self::default() }
     }
 
+    /// Notes that the loop goes on in a thread whose account now stands at `times`.
+    pub fn handle_thread(&mut self, now: Instant, times: ThreadTimes) {
+        self.reading = (now, times);
+    }
+
     /// Takes a turn, and returns the length of the stall in it, or zero. It seldom has to `read`.
     pub fn handle_lap(&mut self, lap: Lap, read: impl FnOnce() -> ThreadTimes) -> Duration {
         let passed = lap.at.since(self.lap_at.replace(lap.at).unwrap_or(lap.at));

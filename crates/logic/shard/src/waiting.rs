@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qgate_cell::{Journal, Now};
+use qgate_cell::{Instant, Journal, Now};
 use qgate_load::Lap;
 
 use crate::{Io, Network, Progress, Ready, Shard};
@@ -17,6 +17,8 @@ pub(crate) struct Waiting {
     pub(crate) sleep_max: Duration,
     /// The longest that the last sleep was meant to take.
     timeout: Duration,
+    /// The thread has slept for several shards, so this one only asks for its news.
+    has_slept: bool,
     rest: Rest,
     /// The thread has given up its core since the last turn.
     has_yielded: bool,
@@ -42,6 +44,7 @@ impl Waiting {
         Self {
             sleep_max: Duration::MAX,
             timeout: Duration::ZERO,
+            has_slept: false,
             rest: Rest::Nap,
             has_yielded: false,
             has_news: false,
@@ -84,15 +87,37 @@ impl<J: Journal, N: Network> Shard<J, N> {
 
     /// Waits until there is something to do.
     pub(crate) fn sleep<I: Io<J, Network = N>>(&mut self, io: &mut I) -> Result<(), I::Error> {
-        let has_requests = self.stations.has_input();
-        let has_work = self.waiting.has_news || has_requests || self.is_behind();
-        let (now, mut timeout) = (io.now(), Duration::ZERO);
-        if !has_work {
-            timeout = self.next_timer(io).0.since(now.instant).min(self.waiting.sleep_max);
+        let now = io.now();
+        self.waiting.asked_at = now;
+        if std::mem::take(&mut self.waiting.has_slept) {
+            return io.wait(Duration::ZERO);
         }
-        self.waiting.has_yielded |= !timeout.is_zero();
-        (self.waiting.asked_at, self.waiting.timeout) = (now, timeout);
-        io.wait(timeout)
+        self.plan_sleep(io, now.instant);
+        io.wait(self.waiting.timeout)
+    }
+
+    /// When the next turn is due, unless a socket has news before.
+    pub fn plan_sleep(&mut self, io: &impl Io<J, Network = N>, now: Instant) -> Instant {
+        let has_work = self.waiting.has_news || self.stations.has_input() || self.is_behind();
+        let due_at = if has_work { now } else { self.next_timer(io).0 };
+        self.waiting.timeout = due_at.since(now).min(self.waiting.sleep_max);
+        self.waiting.has_yielded |= !self.waiting.timeout.is_zero();
+        now + self.waiting.timeout
+    }
+
+    /// Has the next turn begin at once, since the caller has done the [planned](Self::plan_sleep) sleep.
+    pub fn skip_sleep(&mut self) {
+        self.waiting.has_slept = true;
+    }
+
+    /// Whether other shards may have their turns on its thread. They may not while it rests or is behind.
+    pub fn can_share_thread(&self, io: &impl Io<J, Network = N>) -> bool {
+        self.turn.rests_until() <= self.woke_at() && !self.is_behind() && !io.cores().is_shared()
+    }
+
+    /// When the last turn's sleep ended.
+    pub fn woke_at(&self) -> Instant {
+        self.turn.began
     }
 
     pub(crate) fn end_sleep(&mut self, io: &mut impl Io<J, Network = N>) {

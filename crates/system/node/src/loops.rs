@@ -1,13 +1,13 @@
 //! The node's event loops, as its other threads see them.
 
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 use qgate_priority::channel::{Receiver, Sender};
 
 use crate::Error;
 use crate::command::{Command, LoopHandle, LoopPlan};
-use crate::event_loop::{EventLoop, Surroundings};
+use crate::event_loop::{EventLoop, Surroundings, threads};
 use crate::placement::Lane;
 use crate::stations::Room;
 
@@ -23,14 +23,10 @@ impl Loops {
         room: &Room,
         fail: impl FnOnce(Error) + Clone + Send + 'static,
     ) -> Result<(Self, Vec<JoinHandle<()>>), Error> {
-        let (mut handles, mut threads) = (Vec::new(), Vec::new());
-        for index in 0..count {
-            let lane = Lane { index, count };
-            let (runner, handle) = EventLoop::new(lane, surroundings.clone(), room.clone())?;
-            let (thread, fail) = (thread::Builder::new().name("qgate-loop".into()), fail.clone());
-            threads.push(thread.spawn(move || runner.run().unwrap_or_else(fail))?);
-            handles.push(handle);
-        }
+        let new = |index| EventLoop::new(Lane { index, count }, surroundings.clone(), room.clone());
+        let (mut loops, handles): (Vec<_>, Vec<_>) =
+            (0..count).map(new).collect::<Result<_, _>>()?;
+        let threads = threads::spawn((loops.remove(0), handles[0].clone()), loops, fail)?;
         Ok((Self(handles.into()), threads))
     }
 

@@ -24,35 +24,61 @@ impl ThreadAccount {
             || Duration::from_nanos(fields.next().and_then(|it| it.parse().ok()).unwrap_or(0));
         ThreadTimes { ran: next(), waited: next() }
     }
+
+    /// The file's time on a core lags by up to a tick, and the thread's clock doesn't.
+    fn read_exactly(&self) -> ThreadTimes {
+        let ran = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        ThreadTimes { ran, ..self.read() }
+    }
 }
 
-/// How busy a loop has been. It's read only for a snapshot, so it costs a turn nothing.
+/// How busy a loop has been. On a thread of its own it goes by the kernel's account, and otherwise by its turns.
 pub(crate) struct BusyTime {
     began: Instant,
-    /// The thread's wait for a core at the last reading.
-    waited: Duration,
-    /// The part of that for which the node's own threads had the cores.
-    waited_for_own: Duration,
+    busy: Duration,
+    /// The account of its own thread at the last reading, unless it shares one.
+    thread: Option<ThreadTimes>,
 }
 
 impl BusyTime {
     pub(crate) fn new() -> Self {
-        Self { began: Instant::now(), waited: Duration::ZERO, waited_for_own: Duration::ZERO }
+        Self { began: Instant::now(), busy: Duration::ZERO, thread: None }
     }
 
-    /// Call this on the loop's own thread.
+    /// Counts all of this thread's time from now on.
+    pub(crate) fn take_thread(&mut self, account: &ThreadAccount) {
+        self.thread = Some(account.read_exactly());
+    }
+
+    /// Counts it no longer.
+    pub(crate) fn leave_thread(&mut self, cores: CoreUse) {
+        self.catch_up(cores);
+        self.thread = None;
+    }
+
+    /// Counts a turn on a shared thread.
+    pub(crate) fn add_turn(&mut self, took: Duration) {
+        self.busy += took;
+    }
+
+    /// Call this in one of the loop's turns.
     pub(crate) fn read(&mut self, lost: &LostTime, cores: CoreUse) -> LoopTime {
-        let waited = ThreadAccount::of_this_thread().read().waited.max(self.waited);
+        self.catch_up(cores);
+        let available = self.began.elapsed().saturating_sub(lost.paused + lost.starved);
+        let [busy_us, available_us] = [self.busy, available].map(|it| it.as_micros() as u64);
+        LoopTime { busy_us, available_us }
+    }
+
+    fn catch_up(&mut self, cores: CoreUse) {
+        let Some(thread) = &mut self.thread else { return };
+        let (before, now) = (*thread, ThreadAccount::of_this_thread().read_exactly());
+        // The node may be out of files.
+        *thread = ThreadTimes { waited: now.waited.max(before.waited), ..now };
+        self.busy += thread.ran.saturating_sub(before.ran);
         // A loop goes ahead of other work when it must. Where it can't, it counts as starved.
         if !cores.is_shared() {
-            self.waited_for_own += waited - self.waited;
+            self.busy += thread.waited.saturating_sub(before.waited);
         }
-        self.waited = waited;
-        let ran = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let available = self.began.elapsed().saturating_sub(lost.paused + lost.starved);
-        let [busy_us, available_us] =
-            [ran + self.waited_for_own, available].map(|it| it.as_micros() as u64);
-        LoopTime { busy_us, available_us }
     }
 }
 

@@ -48,7 +48,7 @@ impl Io<MeteredLog> for System {
     }
 
     fn set_real_time(&mut self, is_real_time: bool) {
-        self.precedence.set(is_real_time);
+        self.is_real_time = is_real_time;
     }
 
     fn take_notices(&mut self, engine: &mut Engine) -> Result<Progress, Error> {

@@ -1,21 +1,21 @@
-//! A thread that runs a [`Shard`] of the node, and makes its system calls.
+//! An event loop runs a [`Shard`] of the node, and makes its system calls.
 
 mod commands;
 mod epoll;
 mod io;
+pub(crate) mod threads;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Duration;
 
-use mio::{Events, Poll, Waker};
+use mio::{Events, Poll, Registry, Waker};
 use qgate_address::Addresses;
 use qgate_cell::{CellId, Identity, Instant};
 use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_load::{LostTime, Pace};
 use qgate_paths::Paths;
-use qgate_priority::Precedence;
 use qgate_priority::channel::Receiver;
 use qgate_shard::Ready;
 use qgate_shard::throttle::Throttle;
@@ -58,6 +58,8 @@ pub(crate) struct Surroundings {
 pub(crate) struct EventLoop {
     shard: Shard,
     system: System,
+    /// For a thread that waits for several loops.
+    epoll: Arc<Registry>,
 }
 
 /// The sockets of one shard, and its ways to the node's other threads.
@@ -69,7 +71,8 @@ struct System {
     /// Whether it has reported anything at all since then.
     has_events: bool,
     cores: CoreWatch,
-    precedence: Precedence,
+    /// Whether its thread should run ahead of other work.
+    is_real_time: bool,
     lost_time: LostTime,
     busy_time: BusyTime,
     peers: Peers,
@@ -116,10 +119,11 @@ impl EventLoop {
         let engine = Engine::new(now, identity, timing, MeteredLog::new(log));
         let stations = StationSockets::new(registry.try_clone()?);
         let shard = Shard::new(engine, stations, room, Pace::new(timing.deadline));
+        let epoll = Arc::new(registry.try_clone()?);
         let system = System {
             events: Events::with_capacity(EVENTS_MAX),
             cores,
-            precedence: Precedence::default(),
+            is_real_time: false,
             lost_time: LostTime::new(timing.deadline),
             busy_time: BusyTime::new(),
             news: Vec::new(),
@@ -136,34 +140,48 @@ impl EventLoop {
             paths: Arc::default(),
             poll,
         };
-        Ok((Self { shard, system }, handle))
+        Ok((Self { shard, system, epoll }, handle))
     }
 
-    /// Runs until the loop has left its cells, or the disk has failed.
-    pub(crate) fn run(self) -> Result<(), Error> {
-        // A rest should end on time.
-        rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN))
-            .map_err(std::io::Error::from)?;
-        let Self { mut shard, mut system } = self;
-        let account = ThreadAccount::of_this_thread();
-        loop {
-            shard.turn(&mut system)?;
-            let lap = shard.lap(&system);
-            shard.engine.journal().set_crowded(lap.cores.is_shared());
-            let stall = system.lost_time.handle_lap(lap, || account.read());
-            shard.engine.journal().end_turn(stall);
-            if let Some(leave_by) = system.leave_by {
-                if shard.is_drained() {
-                    break;
-                }
-                if clock::instant() >= leave_by {
-                    tracing::warn!("stopping without a full handover");
-                    break;
-                }
-            }
+    /// Waits for something to do and does it. It gives the time, and how long the doing took.
+    fn turn(&mut self, account: &ThreadAccount) -> Result<(Instant, Duration), Error> {
+        self.shard.turn(&mut self.system)?;
+        let (lap, journal) = (self.shard.lap(&self.system), self.shard.engine.journal());
+        journal.set_crowded(lap.cores.is_shared());
+        journal.end_turn(self.system.lost_time.handle_lap(lap, || account.read()));
+        let now = clock::instant();
+        Ok((now, now.since(self.shard.woke_at())))
+    }
+
+    /// The same on a shared thread, which has done the waiting.
+    fn turn_at_once(&mut self, account: &ThreadAccount) -> Result<(Instant, Duration), Error> {
+        self.shard.skip_sleep();
+        self.turn(account).inspect(|&(_, took)| self.system.busy_time.add_turn(took))
+    }
+
+    /// Goes by the kernel's account of this thread from now on, and by that alone unless the thread `is_shared`.
+    fn move_to(&mut self, account: &ThreadAccount, is_shared: bool) {
+        self.system.lost_time.handle_thread(clock::instant(), account.read());
+        if !is_shared {
+            self.system.busy_time.take_thread(account);
+        }
+    }
+
+    fn can_share(&self) -> bool {
+        self.system.leave_by.is_none() && self.shard.can_share_thread(&self.system)
+    }
+
+    /// Whether it has been told to stop, and has left its cells or run out of time for that.
+    fn has_left(&self) -> bool {
+        self.system.leave_by.is_some_and(|by| self.shard.is_drained() || clock::instant() >= by)
+    }
+
+    fn finish(self) {
+        let Self { mut shard, mut system, .. } = self;
+        if !shard.is_drained() {
+            tracing::warn!("stopping without a full handover");
         }
         shard.engine.hurry_last_packets();
         system.peers.write(&mut shard.engine, clock::now());
-        Ok(())
     }
 }
