@@ -291,6 +291,13 @@ groups:
           summary: "{{ $labels.cell }} drops {{ $value | humanizePercentage }} of its writes: {{ $labels.reason }}"
           action: Run qgate status, which names what was in trouble at the time.
 
+      - alert: QgateStartRefused
+        expr: max by (cell, controller, setpoints) (qgate_interlock_missing_setpoints) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.cell }}/{{ $labels.controller }} refuses to start, since {{ $labels.setpoints }} may be missing"
+          action: Write those setpoints again, and then the start.
+
       - alert: QgateWritesSlow
         expr: >
           histogram_quantile(0.99, sum by (cell, le) (rate(qgate_write_wait_seconds_bucket[5m])))

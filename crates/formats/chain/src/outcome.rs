@@ -77,6 +77,8 @@ pub enum DropReason {
     /// The station in command had fallen silent, so its device got no request until its `watchdog_ms`
     /// had passed.
     Watchdog = 16,
+    /// It is the start of an interlock, and one of that interlock's setpoints may be missing.
+    Interlock = 17,
 }
 
 const IN_DOUBT: u8 = 0;
@@ -196,7 +198,7 @@ impl<'a> Answer<&'a [u8]> {
 
 impl DropReason {
     /// Every reason, in the order of its number.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Late,
         Self::NoQuorum,
         Self::Held,
@@ -214,6 +216,7 @@ impl DropReason {
         Self::Revised,
         Self::Undeclared,
         Self::Watchdog,
+        Self::Interlock,
     ];
 
     /// The word in logs and metrics.
@@ -236,6 +239,7 @@ impl DropReason {
             Self::Revised => "revised",
             Self::Undeclared => "undeclared",
             Self::Watchdog => "watchdog",
+            Self::Interlock => "interlock",
         }
     }
 
@@ -245,7 +249,7 @@ impl DropReason {
             Self::Denied | Self::AddressMoved | Self::Duplicate => 2,
             Self::ControllerSilent => 4,
             Self::OutOfRange | Self::IdInUse | Self::Replayed | Self::Revised => 5,
-            Self::Undeclared | Self::Watchdog => 7,
+            Self::Undeclared | Self::Watchdog | Self::Interlock => 7,
             _ => 1,
         }
     }

@@ -21,6 +21,7 @@ use crate::passage::Passage;
 use crate::people::RevisionMark;
 use crate::record::{Category, Record};
 use crate::releases::Releases;
+use crate::setpoints::Setpoints;
 use crate::standing::Standing;
 use crate::statement::{Outcomes, Statement};
 use crate::unread::{Unread, UnreadWrites};
@@ -92,6 +93,9 @@ pub struct Summary {
     /// So are these.
     #[serde(skip)]
     bypasses: Vec<OpenBypass>,
+    /// And these.
+    #[serde(skip)]
+    setpoints: Box<Setpoints>,
     /// The level that a note has raised the chain to, or 0. The stored format's number stands for it.
     #[serde(skip)]
     raised_to: u16,
@@ -184,6 +188,9 @@ impl Summary {
                 self.releases.iter_mut().for_each(|it| it.apply(record, self.len))
             }
             _ => {}
+        }
+        if let Some(assignments) = self.records_breaks_from.and(self.assignments.as_ref()) {
+            self.setpoints.apply(record, self.len, &assignments.holders);
         }
         self.assignments.iter_mut().for_each(|it| it.apply(record, self.len));
         self.standing.iter_mut().for_each(|it| it.apply(record, self.len));
@@ -335,7 +342,7 @@ impl Summary {
             put(facts, out);
         }
         if let Some(index) = &self.records_breaks_from {
-            put(&(index, &self.owed, &self.bypasses), out);
+            put(&(index, &self.owed, &self.bypasses, &self.setpoints), out);
         }
         #[cfg(feature = "next-level")]
         if version >= crate::next_level::LEVEL {
@@ -373,9 +380,10 @@ impl Summary {
             (summary.facts, rest) = (Some(facts), after);
         }
         if version > 6 {
-            let ((index, owed, bypasses), after) = postcard::take_from_bytes(rest).ok()?;
+            let ((index, owed, bypasses, setpoints), after) =
+                postcard::take_from_bytes(rest).ok()?;
             (summary.records_breaks_from, summary.owed, rest) = (Some(index), owed, after);
-            summary.bypasses = bypasses;
+            (summary.bypasses, summary.setpoints) = (bypasses, setpoints);
         }
         if version > 7 {
             summary.raised_to = version;
@@ -434,6 +442,16 @@ impl Summary {
         &self.bypasses
     }
 
+    /// The addresses that may lack what was last sent there, from format 7 on.
+    pub fn setpoints(&self) -> &Setpoints {
+        &self.setpoints
+    }
+
+    /// The write at `index`, if it has no outcome.
+    pub fn open_at(&self, index: u64) -> Option<WriteRef> {
+        Some(self.open[self.open.binary_search_by_key(&index, |it| it.index).ok()?])
+    }
+
     /// The functions that are refused since a unit has given exception 5.
     pub fn put_off(&self) -> &[PutOff] {
         &self.owed.put_off
@@ -483,6 +501,9 @@ impl Summary {
         if !self.layouts.is_empty() {
             self.unread.push(write, record);
         }
+        if self.records_breaks_from.is_some() {
+            self.setpoints.push(self.len, record);
+        }
         if let Some(standing) = self.standing.as_mut().filter(|_| !self.skips_unsettled)
             && let Some(attempt) = Attempt::of(self.len, record)
         {
@@ -491,13 +512,14 @@ impl Summary {
     }
 
     fn end_writes(&mut self, list: Outcomes<'_>) {
-        let (mut in_unread, mut in_open) = Default::default();
+        let (mut in_unread, mut in_open, mut in_setpoints) = Default::default();
         for statement in list.statements() {
             if let Statement::Outcome(index, outcome) = statement {
                 let ended = self.unread.settle(&mut in_unread, index, &outcome);
                 if let Some(ended) = ended.filter(|_| self.records_breaks_from.is_some()) {
                     self.owed.settle(ended, &outcome);
                 }
+                self.setpoints.settle(&mut in_setpoints, (index, self.len), &outcome);
                 self.settle(&mut in_open, index, outcome.is_final());
             }
             if let Some(standing) = &mut self.standing {
@@ -505,6 +527,7 @@ impl Summary {
             }
         }
         self.unread.close(in_unread);
+        self.setpoints.close(in_setpoints);
         self.close(in_open);
         if let Some(standing) = self.standing.as_mut().filter(|it| it.unsettled.is_cluttered()) {
             standing.unsettled.compact(|_, ()| false);

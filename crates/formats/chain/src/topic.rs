@@ -46,6 +46,8 @@ pub enum Topic {
     Idle = 18,
     /// A unit without ids gave exception 5, or that is over. [`PutOffNews`](crate::PutOffNews) has the text.
     Exception5 = 19,
+    /// News that bears on a controller's interlocks. [`SetpointNews`](crate::SetpointNews) has the text.
+    Setpoints = 20,
     /// A leader has begun a term at the [level that only tests have](crate::next_level).
     #[cfg(feature = "next-level")]
     NextLevel = 255,
@@ -53,7 +55,7 @@ pub enum Topic {
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -74,6 +76,7 @@ impl Topic {
         Self::Upgraded,
         Self::Idle,
         Self::Exception5,
+        Self::Setpoints,
     ];
 
     pub(crate) fn decode(number: u8) -> Result<Self, DecodeError> {
@@ -109,6 +112,7 @@ impl Topic {
             Self::Upgraded => "upgraded",
             Self::Idle => "idle",
             Self::Exception5 => "exception_5",
+            Self::Setpoints => "setpoints",
         }
     }
 
@@ -117,7 +121,7 @@ impl Topic {
         match self {
             #[cfg(feature = "next-level")]
             Self::NextLevel => crate::next_level::LEVEL,
-            Self::Idle | Self::Exception5 => 7,
+            Self::Idle | Self::Exception5 | Self::Setpoints => 7,
             Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,

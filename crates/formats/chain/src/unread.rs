@@ -108,9 +108,13 @@ impl UnreadWrites {
     }
 }
 
-/// FNV-1a, which is part of the stored format.
 pub(crate) fn digest(name: &str) -> u64 {
-    name.bytes().fold(0xcbf2_9ce4_8422_2325, |it, byte| {
+    digest_bytes(name.as_bytes())
+}
+
+/// FNV-1a, which is part of the stored format.
+pub(crate) fn digest_bytes(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0xcbf2_9ce4_8422_2325, |it, &byte| {
         (it ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
     })
 }

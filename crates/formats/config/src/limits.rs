@@ -21,6 +21,10 @@ pub const CONTROLLERS_MAX: usize = 20_000;
 pub const LOGGED_READS_MAX: usize = 256;
 /// Addresses in one controller's `watch`, which each of its cell's nodes keeps in memory.
 pub const WATCHED_MAX: usize = 1024;
+/// Ranges of setpoints in one controller's `interlocks`, which one record must name.
+pub const INTERLOCK_RANGES_MAX: usize = 64;
+/// Addresses in those ranges, each of which its cell's checkpoints may have to list.
+pub const INTERLOCKED_MAX: usize = 4096;
 /// Entries in one controller's `pass`, or in its `may_reach`.
 pub const PASSED_PORTS_MAX: usize = 32;
 /// Entries in all stations' `hosts` together.

@@ -11,7 +11,7 @@ use qgate_modbus::{Access, Dialect, Malformed, RequestLength, Span, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::values::{Address, ip_of, millis, optional_millis, span, spans};
-use crate::{Pass, Reach, Station, Subnet};
+use crate::{Interlock, Pass, Reach, Station, Subnet};
 
 /// The longest name of a node, cell, hall or controller, in bytes.
 pub const NAME_LEN_MAX: usize = 64;
@@ -408,6 +408,10 @@ pub struct Controller {
     /// retry is held back under any transaction id. It doesn't cover vendors' functions.
     #[serde(with = "spans")]
     pub run_once: Vec<Span>,
+    /// Starts that are dropped while one of their setpoints may be missing, such as `[{ start =
+    /// "holding 100 value 1", after = "holding 0-9" }]`. Without a value, every write there is a
+    /// start. `after` may be a list, and each range may begin with `unit 3`.
+    pub interlocks: Vec<Interlock>,
     /// The shortest time for which its stations wait for an answer, by default 500. A write is dropped
     /// unless it is proved younger than four fifths of it, and a later answer may have been missed.
     #[serde(rename = "station_timeout_ms", with = "optional_millis")]
@@ -522,6 +526,7 @@ impl Default for Controller {
             logged_reads: Vec::new(),
             repeat_window: None,
             run_once: Vec::new(),
+            interlocks: Vec::new(),
             station_timeout: None,
             watch: Vec::new(),
             on_drop: OnDrop::Silence,

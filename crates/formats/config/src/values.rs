@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use jiff::Timestamp;
-use qgate_modbus::{Span, Table};
+use qgate_modbus::Span;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -196,14 +196,7 @@ pub(crate) mod spans {
 }
 
 pub(crate) fn parse_span(text: &str) -> Result<Span, String> {
-    let parse = || {
-        let (table, range) = text.trim().split_once(' ')?;
-        let table = Table::ALL.into_iter().find(|known| known.name() == table)?;
-        let (start, last) = range.split_once('-').unwrap_or((range, range));
-        let (start, last) = (start.trim().parse().ok()?, last.trim().parse().ok()?);
-        (start <= last).then_some(Span { table, start, last })
-    };
-    parse().ok_or_else(|| {
+    Span::parse(text).ok_or_else(|| {
         format!(
             "{text:?} is not a range of addresses; write coil, discrete, holding or input and \
              then addresses from 0 to 65535, like \"holding 40\" or \"holding 100-119\""

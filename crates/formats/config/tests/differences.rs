@@ -25,6 +25,7 @@ const VALUES: &str = r#"all = [
     "/mnt", "off", "report", "exception", "order", "rtu-over-tcp", ["holding 7"], ["paint/oven"],
     ["10.9.9.9"], ["c", "b", "a"], ["10.9.9.9 udp 123"], [{ tcp = 80, stations = ["hmi"] }],
     "keep", "reset", "answer", ["hmi"], [{ begins = [65], bytes = 5 }],
+    [{ start = "holding 100 value 1", after = "holding 0-9" }],
 ]"#;
 
 fn with(section: &[&str], key: &str, value: &Value) -> Result<Plant, String> {

@@ -2,11 +2,13 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::function::*;
 use crate::{Dialect, word};
 
 /// One of a device's four address spaces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Table {
     /// Bits that can be read and written.
     Coils,
@@ -45,7 +47,7 @@ impl Table {
 }
 
 /// Consecutive addresses in one table, counted from 0 as on the wire.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Span {
     /// The address space.
     pub table: Table,
@@ -59,6 +61,15 @@ impl Span {
     /// `count` addresses from `start`: at least one, and no further than the table's end.
     pub fn new(table: Table, start: u16, count: u16) -> Self {
         Self { table, start, last: start.saturating_add(count.saturating_sub(1)) }
+    }
+
+    /// Reads `holding 40` or `holding 40-43`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (table, range) = text.trim().split_once(' ')?;
+        let table = Table::ALL.into_iter().find(|known| known.name() == table)?;
+        let (start, last) = range.split_once('-').unwrap_or((range, range));
+        let (start, last) = (start.trim().parse().ok()?, last.trim().parse().ok()?);
+        (start <= last).then_some(Self { table, start, last })
     }
 
     /// What a request with function 1 to 4 reads, if it is well-formed in some dialect.
@@ -94,6 +105,12 @@ impl Span {
     /// Whether all of `inner` is among them.
     pub fn includes(&self, inner: &Self) -> bool {
         self.table == inner.table && self.start <= inner.start && inner.last <= self.last
+    }
+
+    /// The addresses that the two have in common.
+    pub fn within(&self, other: &Self) -> Option<Self> {
+        let (start, last) = (self.start.max(other.start), self.last.min(other.last));
+        self.overlaps(other).then_some(Self { table: self.table, start, last })
     }
 
     /// Whether the two have an address in common.

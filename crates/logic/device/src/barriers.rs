@@ -2,7 +2,7 @@
 //!
 //! | barrier | found by | ends when |
 //! | --- | --- | --- |
-//! | `Hold`, `Verdict`, `Polls`, `Commit`, `Lease` | `Queue::barrier`, for the first write in the queue | the cell learns something, or the wait's time is up |
+//! | `Hold`, `Verdict`, `Polls`, `Commit`, `Setpoints`, `Lease` | `Queue::barrier`, for the first write in the queue | the cell learns something, or the wait's time is up |
 //! | `Source` | `Connections::mode`, for the whole line | the cell's source address is here |
 //! | `Pause`, `Expiry`, `Repeat`, `Broadcasts` | `DeviceConnection::barrier` | time passes, or a request in flight ends |
 //! | `Unread`, `Unproven`, `TurnedAway` | `Channel::barrier` | the device answers reads |
@@ -24,6 +24,8 @@ pub(crate) enum Barrier {
     Polls,
     /// Its record isn't on two disks.
     Commit,
+    /// It is the start of an interlock, and a setpoint has yet to be answered.
+    Setpoints,
     /// It needs leases that would end before it has left.
     Lease,
     /// It must come from the cell's source address, which this node doesn't have.

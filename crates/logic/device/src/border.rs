@@ -35,7 +35,8 @@ pub struct CellState<'a> {
     pub is_closed: bool,
     /// Where writes must come from.
     pub source: WriteSource,
-    /// This may be left empty unless the device [needs it](crate::Device::needs_details).
+    /// This may be left empty unless the device [needs it](crate::Device::needs_details), or
+    /// [may have a start](crate::Device::may_have_start).
     pub details: CellDetails,
 }
 
@@ -50,7 +51,8 @@ pub struct Quorum<'a> {
     pub timing: Timing,
 }
 
-/// What matters only to a device without ids, or to one that is listed by a host name.
+/// What matters only to a device without ids, to one that is listed by a host name, or to the start
+/// of an interlock.
 #[derive(Default)]
 pub struct CellDetails {
     /// Where the chain says that the name leads.
@@ -63,6 +65,10 @@ pub struct CellDetails {
     pub owing_units: Vec<u8>,
     /// Those whose write is an earlier leader's, and so may still be on its way.
     pub inherited_units: Vec<u8>,
+    /// The outcomes that this node knows and the chain lacks, by the rising indexes of their writes.
+    pub outcomes: Vec<(u64, Outcome)>,
+    /// The incarnations of this process, and of its peers that it hears.
+    pub processes: Vec<u64>,
 }
 
 /// All that a drive leaves for the cell to do. The cell clears it, and lends it again.

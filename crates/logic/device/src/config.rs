@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use qgate_chain::{Hash, Write};
-use qgate_config::Commanders;
+use qgate_config::{Commanders, Interlocks};
 use qgate_modbus::Span;
 use qgate_repeats::Policy;
 use qgate_types::Timing;
@@ -42,6 +42,8 @@ pub struct ControllerConfig {
     pub watch: Vec<Span>,
     /// The stations whose loss it must see, unless that is every one that writes.
     pub commanders: Option<Commanders>,
+    /// The starts that need their setpoints.
+    pub interlocks: Option<Box<Interlocks>>,
 }
 
 /// What the plant file says of the repeats of one controller's writes.

@@ -238,6 +238,12 @@ impl Session {
         self.input.hung_up
     }
 
+    /// Whether its station has closed it in the ordinary way, and so has lost no request on it. Some
+    /// make a connection for each request, and end that with a reset.
+    pub fn was_closed_in_order(&self) -> bool {
+        self.input.hung_up && (!self.is_reset() || self.ring.next_number() <= 1)
+    }
+
     /// Whether nothing more will be read.
     pub fn has_ended(&self) -> bool {
         self.input.has_ended()

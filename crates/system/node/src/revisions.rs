@@ -7,7 +7,9 @@ use std::sync::Arc;
 use qgate_cell::{CellId, CellRevision, DeviceId, Meaning, Now, RevisionRef, Rulebook, Verdict};
 use qgate_chain::{Hash, WallTime, Write};
 use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId, Shelf};
-use qgate_config::{Attempt, CellRules, Controller, Pedigrees, Plant, PlantId, Refusal, Rules};
+use qgate_config::{
+    Attempt, CellRules, Controller, Interlocks, Pedigrees, Plant, PlantId, Refusal, Rules,
+};
 use qgate_modbus::Access;
 
 use crate::loops::Loops;
@@ -22,6 +24,7 @@ struct ForCell<Origin> {
     /// The place of each of the cell's controllers.
     places: BTreeMap<Meaning, usize>,
     open_ports: Vec<Meaning>,
+    interlocks: BTreeMap<String, Interlocks>,
 }
 
 struct Signed {
@@ -152,7 +155,10 @@ impl<Origin> ForCell<Origin> {
         let places = places.collect();
         let open_ports = rules.controllers().iter().flat_map(Controller::meanings);
         let open_ports = open_ports.map(|it| Hash::ZERO.link(format!("{it:?}").as_bytes()).tag());
-        Self { origin, open_ports: open_ports.collect(), rules, trust, places }
+        let interlocks = rules.controllers().iter();
+        let interlocks =
+            interlocks.filter_map(|it| Some((it.name.clone(), Interlocks::of(it)?))).collect();
+        Self { origin, open_ports: open_ports.collect(), interlocks, rules, trust, places }
     }
 }
 
@@ -187,6 +193,10 @@ impl<Origin: Send> Rulebook for ForCell<Origin> {
 
     fn passes_poll(&self, meaning: Meaning, pdu: &[u8]) -> bool {
         self.controller(meaning).is_some_and(|it| it.classify(pdu) == Ok(Access::Read))
+    }
+
+    fn interlocks(&self, controller: &str) -> Option<&Interlocks> {
+        self.interlocks.get(controller)
     }
 
     fn judge(&mut self, write: &Write<'_>) -> (&str, Verdict) {

@@ -190,7 +190,10 @@ fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus, is_first: bool) {
     m.flag("address_bypassed", help, status.awaits_cable && status.was_held);
 }
 
-fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
+/// Each is a series of its own, so the others show as these are written.
+const SETPOINT_RANGES_MAX: usize = 16;
+
+fn of_controller<'a>(m: &mut Scope<'_, 'a>, controller: &'a ControllerSnapshot) {
     if controller.line != LineState::Idle {
         let help = "Whether the controller is connected and takes writes, on a node that needs a connection.";
         let fails = controller.hung || controller.gateway_fails;
@@ -199,6 +202,14 @@ fn of_controller(m: &mut Scope<'_, '_>, controller: &ControllerSnapshot) {
     if controller.path != Path::Unknown {
         let help = "Whether the controller's machine answers this node's path checks.";
         m.flag("controller_path_open", help, controller.path == Path::Open);
+    }
+    let help = "Setpoints that must be written again, since an interlock has refused a start for want of them.";
+    for (setpoints, count) in controller.lacking_setpoints.iter().take(SETPOINT_RANGES_MAX) {
+        m.with("setpoints", setpoints).gauge(
+            "interlock_missing_setpoints",
+            help,
+            f64::from(*count),
+        );
     }
     let Traffic { forwarded, waited_us, slow, dropped, polls } = controller.traffic;
     m.counter(

@@ -252,6 +252,8 @@ pub struct ControllerSnapshot {
     pub gateway_fails: bool,
     /// Whether its connection was lately ended for one station's loss, perhaps at another's cost.
     pub has_hung_up: bool,
+    /// The ranges of setpoints for want of which an interlock refuses starts, each with its size.
+    pub lacking_setpoints: Vec<(String, u32)>,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
     /// The longest that it has lately taken over a request of this node's.

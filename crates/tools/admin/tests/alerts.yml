@@ -31,6 +31,7 @@ tests:
       - { series: 'qgate_writes_late_total{node="a",cell="c"}', values: 0x66 1x3 }
       - { series: 'qgate_writes_overtaken_total{node="a",cell="c"}', values: 0x66 1x3 }
       - { series: 'qgate_cell_released{node="a",cell="out"}', values: 1x70 }
+      - { series: 'qgate_interlock_missing_setpoints{node="a",cell="c",controller="oven",setpoints="unit 1 holding 4"}', values: 1x70 }
       - { series: 'qgate_cell_halted{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_damaged{node="a",cell="c"}', values: 1x70 }
       - { series: 'qgate_cell_flush_stalled{node="a",cell="c"}', values: 1x70 }
@@ -56,7 +57,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{ labels: "{}", value: 27 }]
+        exp_samples: [{ labels: "{}", value: 28 }]
 
   - name: a retrofit, a slow controller, a resting cell and a live feed are no faults
     interval: 1m

@@ -31,6 +31,7 @@ pub use draft::{Draft, READER_NOTE_INTERVAL};
 pub use grant::{Attempt, Grant, Refusal};
 use qgate_tags::{Hints, TagError, Tags};
 pub use rule::Rule;
+pub(crate) use rule::parse_addresses;
 pub use trial::Trial;
 
 use self::grant::StationGrant;

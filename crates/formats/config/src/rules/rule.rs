@@ -157,7 +157,7 @@ impl FromStr for Rule {
             }
             ["tag", rest @ ..] => tag(&rest.join(" ")),
             ["value", ..] => Err("a value needs an address or a tag before it".into()),
-            rest => addresses(rest),
+            rest => parse_addresses(rest).map(|(span, it)| (Subject::Addresses(span), it)),
         };
         let (subject, bounds) = parsed
             .map_err(|why| format!("in the rule \"{}\", {why}", qgate_text::printable(text)))?;
@@ -175,7 +175,7 @@ fn tag(text: &str) -> Result<(Subject, Option<Bounds>), String> {
 }
 
 /// Reads `holding 40-59 value 1500..2200`.
-fn addresses(words: &[&str]) -> Result<(Subject, Option<Bounds>), String> {
+pub(crate) fn parse_addresses(words: &[&str]) -> Result<(Span, Option<Bounds>), String> {
     let mut parts = words.splitn(2, |word| *word == "value").map(|words| words.join(" "));
     let place = parts.next().unwrap_or_default();
     let span = parse_span(&place).map_err(|why| match place.contains("..") {
@@ -189,7 +189,7 @@ fn addresses(words: &[&str]) -> Result<(Subject, Option<Bounds>), String> {
         }
         Limit::on_addresses(span, bounds.clone())?;
     }
-    Ok((Subject::Addresses(span), bounds))
+    Ok((span, bounds))
 }
 
 impl FromStr for Function {

@@ -94,7 +94,7 @@ impl Batch<'_> {
     }
 
     fn append_write(&mut self, write: Write<'_>, mut proposal: Proposal<'_>) {
-        let Self { proposer, egress, addresses, host, consensus, .. } = self;
+        let Self { proposer, egress, addresses, revisions, host, consensus } = self;
         let controllers = &egress.controllers;
         if let Condition::Floating { epoch } = proposal.condition {
             let node = proposer.map_or(&host.identity.name, |peer| &host.link(peer).name);
@@ -106,7 +106,16 @@ impl Batch<'_> {
         let slot = controllers.find(proposal.device, proposal.slot);
         let slot = slot.filter(|&slot| controllers[slot].config.name == write.controller);
         let requester = Requester { peer: *proposer, origin: write.origin };
+        let start = slot.filter(|_| proposal.deadline.is_ok()).and_then(|slot| {
+            let own = controllers[slot].config.interlocks.as_deref();
+            let interlocks = revisions.interlocks(consensus, write.controller, own);
+            Egress::log_interlocks(host, consensus, write.controller, interlocks);
+            Some((slot, interlocks?.needs_of(write.unit, write.pdu)?))
+        });
         egress.log_write(host, consensus, (write, slot), requester, &proposal);
+        if let Some((slot, needs)) = start {
+            egress.controllers[slot].note_start(consensus.log().len() - 1, write.controller, needs);
+        }
     }
 }
 

@@ -10,6 +10,7 @@
 //! it. Before then, each node's own file has the last word.
 
 use qgate_chain::{DropReason, Hash, Record, Revision, Summary, WallTime, Write, WriteVersion};
+use qgate_config::Interlocks;
 use qgate_consensus::{Consensus, Instant, PEERS, PeerIndex};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,10 @@ pub trait Rulebook: Send {
     fn lists(&self, meaning: Meaning, controller: &str) -> bool;
     /// Whether it has a controller of this meaning, for which this read isn't logged.
     fn passes_poll(&self, meaning: Meaning, pdu: &[u8]) -> bool;
+    /// The interlocks of its controller of this name.
+    fn interlocks(&self, _controller: &str) -> Option<&Interlocks> {
+        None
+    }
 }
 
 /// One revision of the plant, as far as it concerns one cell.
@@ -194,6 +199,21 @@ impl Revisions {
         }
         let differs = (station_name, version) != (write.station_name, write.version);
         differs.then(|| Record::Write(Write { station_name, version, ..*write }).to_body())
+    }
+
+    /// The interlocks that the chain's revision gives a controller, to which this node's gives its `own`.
+    #[inline]
+    pub(super) fn interlocks<'a>(
+        &'a self,
+        consensus: &Consensus,
+        controller: &str,
+        own: Option<&'a Interlocks>,
+    ) -> Option<&'a Interlocks> {
+        let present = in_force(consensus);
+        match self.own == present {
+            true => own,
+            false => self.rulebook(present).map_or(own, |it| it.interlocks(controller)),
+        }
     }
 
     /// Whether the chain's revision is known to have this meaning, and not to log this read.

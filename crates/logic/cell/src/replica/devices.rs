@@ -7,7 +7,7 @@ use qgate_device::{
 };
 
 use super::Replica;
-use crate::gate::Gate;
+use crate::gate::{Gate, processes_in_touch};
 use crate::host::Host;
 
 impl Replica {
@@ -38,7 +38,7 @@ impl Replica {
             is_deposed: self.is_deposed(host),
             is_closed: self.is_closed(),
             source: self.gate.addresses.write_source(&self.consensus, controllers, slot),
-            details: if controllers[slot].needs_details() {
+            details: if controllers[slot].needs_details() || controllers[slot].may_have_start() {
                 self.details(host, slot)
             } else {
                 CellDetails::default()
@@ -161,6 +161,10 @@ impl Replica {
             overlap: lease + drift(lease),
             ..CellDetails::default()
         };
+        if gate.controllers()[slot].may_have_start() {
+            details.outcomes = gate.egress.unchained_outcomes(chain);
+            details.processes = processes_in_touch(host, consensus);
+        }
         if !gate.controllers()[slot].may_lack_ids() {
             return details;
         }

@@ -277,6 +277,7 @@ pub(crate) fn config(cell: usize, controllers: usize) -> CellConfig {
         repeats: Default::default(),
         watch: Vec::new(),
         commanders: None,
+        interlocks: None,
     };
     CellConfig {
         name: format!("c{cell}"),

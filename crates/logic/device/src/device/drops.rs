@@ -56,6 +56,7 @@ impl Device {
     pub(super) fn needs_review(&self, now: Instant) -> bool {
         let may_drop = |it: &WriteEntry| {
             it.is_suspect()
+                || it.start.is_some()
                 || it.write.delay_max.is_some()
                 || it.write.deadline <= now + self.config.timing().send_time()
         };
@@ -83,6 +84,10 @@ impl Device {
         while let Some(ended) = (self.pop_expired_write(clock, quorum))
             .or_else(|| self.pop_unanswerable_write(clock, quorum.committed))
             .or_else(|| accepts.writes().then(|| self.pop_suspect(clock.now, quorum, may_judge))?)
+            .or_else(|| {
+                let start = accepts.writes().then(|| self.pop_unsafe_start(cell, events))??;
+                Some(dropped(&start.write, DropReason::Interlock, Duration::ZERO))
+            })
         {
             events.push(RequestEvent::WriteEnded(ended));
         }

@@ -1,11 +1,12 @@
 //! All that a cell keeps of one device.
 //!
 //! This file follows a request from the queue to its end, and `line` has the ways to drive it.
-//! `drops` ends those that can't be sent,
+//! `drops` ends those that can't be sent, `interlock` judges a start by its setpoints,
 //! and `follow_ups` keeps the way back for the answer that follows exception 5.
 
 mod drops;
 mod follow_ups;
+pub(crate) mod interlock;
 
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub struct Device {
     acknowledged: Acknowledged<WayBack>,
     /// The last term in which this node has led.
     led_in: u64,
+    /// No write from this index on is the start of an interlock.
+    starts_until: u64,
 }
 
 /// What a cell lends its device for one drive.

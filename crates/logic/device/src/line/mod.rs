@@ -361,6 +361,7 @@ fn is_same_line(old: &Controller, new: &Controller) -> bool {
             separate_device: old.separate_device,
             repeat_window: old.repeat_window,
             run_once: old.run_once,
+            interlocks: old.interlocks,
             station_timeout: old.station_timeout,
             watch: old.watch,
             commanded_by: old.commanded_by,

@@ -9,6 +9,7 @@ use qgate_types::{Instant, Pdu, Timing};
 use super::{Queue, Readiness};
 use crate::barriers::Barrier;
 use crate::border::Quorum;
+use crate::device::interlock::Start;
 use crate::holds::Holds;
 use crate::request::{Permit, Requester};
 use crate::station_key::StationKey;
@@ -60,6 +61,7 @@ pub(crate) struct WriteEntry {
     /// What the work clock read once only the device kept it waiting.
     pub(crate) worked: Duration,
     pub(super) has_station_left: bool,
+    pub(crate) start: Option<Box<Start>>,
 }
 
 /// A write only ever moves down this list.
@@ -205,7 +207,7 @@ impl Queue {
         };
         self.writes.insert(
             self.writes.len(),
-            WriteEntry { write, state, worked, has_station_left: false },
+            WriteEntry { write, state, worked, has_station_left: false, start: None },
         );
         Ok(())
     }
@@ -249,6 +251,8 @@ impl Queue {
             Some(Barrier::Polls)
         } else if queued.write.index >= quorum.committed {
             Some(Barrier::Commit)
+        } else if entry.start.as_ref().is_some_and(|it| !it.is_cleared) {
+            Some(Barrier::Setpoints)
         } else {
             (now + timing.send_time() >= queued.leased_until(quorum)).then_some(Barrier::Lease)
         }
@@ -288,7 +292,7 @@ impl Queue {
         entry
     }
 
-    fn waiting_write(&mut self, index: u64) -> Option<&mut WriteEntry> {
+    pub(crate) fn waiting_write(&mut self, index: u64) -> Option<&mut WriteEntry> {
         self.writes.get_mut(self.place_of(index)).filter(|it| it.write.write.index == index)
     }
 

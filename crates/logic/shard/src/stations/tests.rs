@@ -34,6 +34,7 @@ fn engine_with_a_controller() -> (Engine<NoDisk>, ControllerId) {
         repeats: Default::default(),
         watch: Vec::new(),
         commanders: None,
+        interlocks: None,
     }];
     let members = ["a", "b", "c"].map(str::to_owned);
     let config = CellConfig { name: "cell".to_owned(), members, controllers };

@@ -409,6 +409,7 @@ impl Script {
                 .filter(|&it| count(&unanswered, it) > count(&self.in_flight, it))
                 .collect(),
             inherited_units: (0..=u8::MAX).filter(|_| self.inherits_write).collect(),
+            ..CellDetails::default()
         }
     }
 

@@ -210,6 +210,9 @@ impl System {
             is_only_slow: report.is_only_slow && stations.advice.is_none(),
             gateway_fails: report.gateway_fails,
             has_hung_up: report.has_hung_up,
+            lacking_setpoints: (shard.engine.lacking_setpoints(id).iter().flatten())
+                .map(|it| (format!("unit {} {}", it.unit, it.span), it.span.count()))
+                .collect(),
             diagnosis: report
                 .diagnosis
                 .into_iter()
@@ -266,6 +269,7 @@ fn engine_controller(
             tells_of_drops: controller.on_drop == qgate_config::OnDrop::Exception,
         },
         watch: controller.watch.clone(),
+        interlocks: qgate_config::Interlocks::of(controller).map(Box::new),
         commanders: plant.commanders(controller).map(|all| qgate_config::Commanders {
             stations: all.cloned().collect(),
             watchdog: controller.watchdog,

@@ -69,6 +69,8 @@ pub(crate) fn every_metric() -> String {
     let rig = Rig::start();
     rig.edit(0, |node| node.cells[0].controllers[0].path = qgate_admin::Path::Open);
     rig.edit(0, |node| node.cells[0].addresses.push(address(1, true)));
+    let lacking = vec![("unit 1 holding 4".to_owned(), 1)];
+    rig.edit(0, |node| node.cells[0].controllers[0].lacking_setpoints = lacking.clone());
     (0..3).for_each(|node| rig.edit(node, |node| busy(node, &[25])));
     // On a busy machine, a scrape may go without the peers' answers.
     let mut scrapes = (0..200).map(|_| rig.page("/metrics").1);

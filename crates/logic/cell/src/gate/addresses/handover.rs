@@ -55,6 +55,8 @@ pub(super) struct Taking {
     parcels: Vec<(u64, Instant, Parcel)>,
     /// The last epoch whose holder has said that all its connections are parked.
     parked: Option<u64>,
+    /// That holder's incarnation, and until when none of its parcels is too old.
+    giver: Option<(u64, Instant)>,
     /// The epoch right before this node's own, while that lasts, and until when its parcels are awaited.
     inherited: Option<(u64, Instant)>,
     /// How many committed records have been followed.
@@ -138,8 +140,17 @@ impl Taking {
         self.parcels.push((epoch, at, parcel));
     }
 
-    pub(super) fn handle_parked(&mut self, epoch: u64) {
-        self.parked = Some(epoch);
+    /// Takes the word of the process `giver`.
+    pub(super) fn handle_parked(&mut self, now: Instant, epoch: u64, giver: Option<u64>) {
+        let times = self.parcels.iter().filter(|it| it.0 == epoch).map(|it| it.1);
+        let until = times.fold(now, Instant::min) + PARCEL_AGE_MAX;
+        (self.parked, self.giver) = (Some(epoch), giver.map(|it| (it, until)));
+    }
+
+    /// The incarnation that has handed this node every connection, which this says only once.
+    pub(super) fn take_giver(&mut self, now: Instant) -> Option<u64> {
+        let is_heir = self.inherited.is_some_and(|it| self.parked == Some(it.0));
+        self.giver.take_if(|_| is_heir).filter(|it| now < it.1).map(|it| it.0)
     }
 
     /// Follows the committed chain. Only a peer that `is_sound` can have given an address up by plan.

@@ -13,7 +13,7 @@ mod source;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
-use qgate_chain::{DropReason, Record};
+use qgate_chain::{DropReason, Record, SetpointNews};
 use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerId, PeerIndex};
 use qgate_types::{
     AddressConfig, AddressStatus, Claim, Parcel, RETRY_GAP, Standing, TIMEOUT_MIN, Tenure,
@@ -243,6 +243,14 @@ impl Addresses {
                 let (was_claimed, adopts) =
                     (floating.is_claimed(), floating.taking.has_own_parcel());
                 floating.advance(peers, route, departure, is_cut_off, is_outvoted);
+                if floating.is_claimed()
+                    && let Some(from) = floating.taking.take_giver(now)
+                {
+                    for slot in floating.slots() {
+                        let to = (slot, &controllers[slot].config);
+                        ingress.note_way(peers.host, to, &SetpointNews::HandedOver { from });
+                    }
+                }
                 // A move resets stations, so a reset around it is not their own choice.
                 if adopts || was_claimed != floating.is_claimed() {
                     ingress.relay.handle_disturbed(peers.host.instant());
@@ -444,7 +452,7 @@ impl Addresses {
                 host.advance_soon();
             }
             Message::Parked { address, epoch } if let Some(it) = self.floating_mut(address) => {
-                it.taking.handle_parked(epoch);
+                it.taking.handle_parked(host.instant(), epoch, host.link(link).incarnation());
                 host.advance_soon();
             }
             _ => {}

@@ -6,6 +6,7 @@
 
 mod controllers;
 mod drops;
+mod interlocks;
 mod marks;
 mod outcomes;
 mod polls;
@@ -22,6 +23,7 @@ pub(crate) use qgate_device::Device;
 use qgate_device::Requester;
 
 pub(crate) use self::controllers::Controllers;
+pub(crate) use self::interlocks::processes_in_touch;
 use self::outcomes::KnownOutcomes;
 use self::repeats::Repeats;
 use self::watch::Watches;

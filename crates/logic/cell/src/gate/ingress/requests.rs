@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qgate_chain::DropReason;
 use qgate_consensus::{Consensus, Fifo, Instant, Now, Timing};
 use qgate_device::{Asker, Meaning, Requester};
 use qgate_station::{
@@ -64,6 +65,7 @@ impl Ingress {
         let meaning = controller.meanings[usize::from(epoch.is_some())][usize::from(has_tls)];
         let (way, open) =
             (Way { device: controller.id, meaning, epoch }, member.session.outstanding());
+        let slot = member.controller.slot;
         let result = member.session.read(now, io, &way, |arrived| {
             let mut taken = take(arrived);
             match &mut taken {
@@ -79,7 +81,15 @@ impl Ingress {
                         terms.access = Access::Unwanted;
                     }
                 }
-                Taken::Refused(_) => {}
+                Taken::Refused(None) => {
+                    let write = (arrived.header.unit, arrived.pdu);
+                    self.setpoints.refuse(
+                        now.instant.max(arrived.at.instant),
+                        (slot, controller),
+                        write,
+                    )
+                }
+                Taken::Refused(Some(_)) => {}
             }
             if let Some(trace) = &mut trace {
                 let milestone = match taken {
@@ -159,10 +169,22 @@ impl Ingress {
                 let room = (&mut host.spare_writes, &mut host.buffers[0]);
                 let kept = StationWrite::new(room, host.base.origin(0), id, &write, (slot, config));
                 let (access, verdict) = (write.terms.access, write.verdict);
+                let is_denied = access == Access::Forbidden(DropReason::Denied);
+                let setpoints = self.setpoints.take((slot, config), write.pdu);
+                let setpoints = setpoints.filter(|_| !is_denied).map(|it| (write.header.unit, it));
                 let times = (write.taken_at, write.not_before);
                 self.agenda.len -= 1;
                 self.agenda.unlist_unless(member, member.session.holds_back());
+                if setpoints.is_some() {
+                    self.note_unlogged(host, (slot, config), times.0);
+                }
+                let sequence = self.relay.next_sequence();
                 let is_open = self.relay.take(host, kept, access, times).is_some();
+                if let Some((unit, it)) =
+                    setpoints.filter(|_| self.relay.next_sequence() == sequence)
+                {
+                    self.setpoints.lose(times.0, (slot, unit), it);
+                }
                 if let Some(delivery) = verdict.filter(|_| is_open) {
                     self.handle_delivery(host, consensus, entry, delivery);
                 }

@@ -25,6 +25,7 @@ impl Found {
                 self.add(Warning, title, advice).controller(views, name);
                 continue;
             }
+            self.interlock(views, name);
             let cut_off = views.cut_off_from(name);
             match views.delivery(controller) {
                 Delivery::Fails(outage, leader) => {
@@ -73,6 +74,17 @@ impl Found {
                 self.line(views, node, view, is_lossy, reports);
             }
         }
+    }
+
+    /// The leader has the last word, since a follower's chain may lag.
+    fn interlock(&mut self, views: &Views<'_>, name: &str) {
+        let view = views.of_controller(name).max_by_key(|it| Some(it.0) == views.leader());
+        let Some((_, view)) = view.filter(|it| !it.1.lacking_setpoints.is_empty()) else { return };
+        let setpoints = Vec::from_iter(view.lacking_setpoints.iter().map(|it| &*it.0)).join(", ");
+        let title = format!("An interlock has refused a start, since {setpoints} may be missing");
+        let advice = "Write these setpoints again, and then the start. Their last writes were \
+                      dropped, rejected or in doubt, or their writer's connection has broken since.";
+        self.add(Warning, &title, advice).controller(views, name);
     }
 
     fn line(

@@ -218,6 +218,11 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
             "The device got no request for its watchdog_ms, so that it stops. Look at the station in \
              its commanded_by.",
         ),
+        DropReason::Interlock => (
+            "it was a start, and one of its setpoints may have been missing",
+            "That lot has not started. Write its setpoints again, and then the start. Until then, \
+             another problem here names them.",
+        ),
         DropReason::Revised => (
             "the plant's revision changed under it",
             "If it goes on, look for a node that lacks the newest revision.",

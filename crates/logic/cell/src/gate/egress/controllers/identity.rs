@@ -255,6 +255,7 @@ mod tests {
             repeats: Default::default(),
             watch: Vec::new(),
             commanders: None,
+            interlocks: None,
         };
         entries.iter().map(config).collect()
     }

@@ -39,6 +39,7 @@ impl Oven {
             broadcast_unit_0: false,
             repeats: Default::default(),
             commanders: None,
+            interlocks: None,
             watch: vec![Span::new(Table::HoldingRegisters, 40, 1), Span::new(Table::Coils, 9, 1)],
         });
         watch.elsewhere = vec!["belt".into()];

@@ -1,0 +1,101 @@
+//! Refuses a start while one of its setpoints may be missing.
+//!
+//! The chain says what is missing. Outcomes reach it a little later than a start can follow them,
+//! so those that this node already knows are laid over it.
+
+use qgate_chain::{Answer, Outcome, Summary};
+use qgate_config::Needs;
+
+use super::Device;
+use crate::border::{CellState, RequestEvent};
+use crate::queue::WriteEntry;
+
+/// What makes a write the start of an interlock.
+pub(crate) struct Start {
+    /// What the chain calls its controller.
+    pub(crate) controller: String,
+    pub(crate) needs: Needs,
+    /// Whether the last review found all its setpoints in place.
+    pub(crate) is_cleared: bool,
+}
+
+enum Verdict {
+    Cleared,
+    /// The answer to a setpoint is yet to come.
+    Open,
+    Refused,
+}
+
+impl Device {
+    /// Has the write that was queued at `index` under the name `controller` wait for what it `needs`.
+    pub fn note_start(&mut self, index: u64, controller: &str, needs: Needs) {
+        if let Some(entry) = self.queue.waiting_write(index) {
+            let start = Start { controller: controller.into(), needs, is_cleared: false };
+            (entry.start, self.starts_until) = (Some(Box::new(start)), index + 1);
+        }
+    }
+
+    /// Whether a start may be waiting, for which the cell must give its details.
+    pub fn may_have_start(&self) -> bool {
+        self.starts_until > 0
+            && self.queue.first_write().is_some_and(|it| it.write.index < self.starts_until)
+    }
+
+    /// Judges the next write if it is a start that could leave now, and removes it if it must not.
+    /// The drive has had these `events` so far.
+    pub(super) fn pop_unsafe_start(
+        &mut self,
+        cell: &CellState<'_>,
+        events: &[RequestEvent],
+    ) -> Option<WriteEntry> {
+        let entry = self.queue.first_entry()?;
+        let (start, write) = (entry.start.as_ref()?, entry.write.write);
+        let is_next = write.index < cell.quorum.committed.min(cell.chain.len())
+            && !entry.is_suspect()
+            && !self.holds.holds_back(write);
+        let verdict =
+            if is_next { self.judge(cell, events, (write.index, start)) } else { Verdict::Open };
+        self.queue.waiting_write(write.index)?.start.as_mut()?.is_cleared =
+            matches!(verdict, Verdict::Cleared);
+        self.queue.pop_write_if(|_| matches!(verdict, Verdict::Refused))
+    }
+
+    fn judge(
+        &self,
+        cell: &CellState<'_>,
+        events: &[RequestEvent],
+        (index, start): (u64, &Start),
+    ) -> Verdict {
+        let (chain, details): (&Summary, _) = (cell.chain, &cell.details);
+        let ended = events.iter().filter_map(|event| match event {
+            RequestEvent::WriteEnded(it) => Some((it.write.index, &it.outcome)),
+            _ => None,
+        });
+        let known = |of: u64| {
+            let place = details.outcomes.binary_search_by_key(&of, |it| it.0);
+            let earlier = || Some(&details.outcomes[place.ok()?].1);
+            ended.clone().find(|it| it.0 == of).map(|it| it.1).or_else(earlier)
+        };
+        // A node's own records are in order, so all that it knew has gone ahead of its start.
+        let own = self.queue.first_write().map(|it| it.requester.origin.incarnation);
+        let is_in_touch = |process| own == Some(process) || details.processes.contains(&process);
+        let lacks_any = |in_flight: Outcome<&'static [u8]>| {
+            let survey = chain.setpoints().survey(&start.controller, |of| match known(of) {
+                Some(outcome) => Some(outcome.borrowed()),
+                None if of >= index => None,
+                None if chain.open_at(of).is_some_and(|it| self.queue.is_in_flight(it)) => {
+                    Some(in_flight)
+                }
+                None => Some(Outcome::InDoubt),
+            });
+            !start.needs.among(&survey, survey.missing(index, is_in_touch)).is_empty()
+        };
+        if !lacks_any(Outcome::InDoubt) {
+            Verdict::Cleared
+        } else if lacks_any(Outcome::Forwarded { waited_us: 0, answer: Answer::Echo }) {
+            Verdict::Refused
+        } else {
+            Verdict::Open
+        }
+    }
+}
