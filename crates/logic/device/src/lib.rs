@@ -45,7 +45,8 @@ pub use line::health::{LineState, Report, SHOWN_FOR};
 pub use line::pollers::allows_further_connections;
 pub use line::profile::Losses;
 pub use line::sockets::{
-    Dial, DialError, Guard, Lookup, Overheard, Resolution, Segment, SocketId, SocketPath, Sockets,
+    Dial, DialError, Guard, Lookup, Overheard, Parting, Resolution, Segment, SocketId, SocketPath,
+    Sockets,
 };
 pub use line::stream::Void;
 pub use queue::{Presence, Queue, QueuedWrite};

@@ -20,6 +20,8 @@ pub struct Reach {
     is_connected: Option<bool>,
     /// When that last changed.
     changed_at: Instant,
+    /// The path works, and the device closes each connection that it accepts.
+    pub(crate) is_turned_away: bool,
     /// When this node last led without reaching the controller.
     failed_at: Option<Instant>,
     /// For how long it had then been without it.
@@ -121,7 +123,8 @@ impl Reach {
         if self.has_passed_trial() {
             self.trusted_at = Some(now);
         }
-        if !self.is_down() {
+        // Each new leader would at once try such a device several times more.
+        if !self.is_down() || self.is_turned_away && now.since(self.changed_at) < RETRY_GAP {
             return;
         }
         let was_misled =

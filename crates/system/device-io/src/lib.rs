@@ -4,6 +4,7 @@
 //! `qgate-device`, which the simulator runs too.
 
 mod departure;
+mod keepalive;
 mod repair;
 mod resolver;
 mod sockets;

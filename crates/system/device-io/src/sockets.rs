@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,26 +14,29 @@ use qgate_address::{Position, Way, Ways};
 use qgate_cell::Instant;
 use qgate_config::Controller;
 use qgate_device::{
-    Dial, DialError, Guard, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets,
+    Dial, DialError, Guard, Lookup, Overheard, Parting, Segment, SocketId, SocketPath, Sockets,
 };
 use qgate_fence::{Fence, Mark, Route, now_ns, slew_max};
 use rustix::buffer::spare_capacity;
 use rustix::net::RecvFlags;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::departure::Departure;
+use crate::keepalive::{IDLE_CHECK, KEEPALIVE, Keepalives};
 use crate::repair::{Repairer, Traffic};
 use crate::resolver::Resolver;
 use crate::sys;
 
 /// `TC_PRIO_INTERACTIVE`: the first band of `pfifo_fast`, `prio` and `fq`.
 pub(crate) const PRIORITY_INTERACTIVE: u32 = 6;
-const IDLE_CHECK: Duration = Duration::from_secs(2);
 /// Gives a lost request two more chances inside the default deadline.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
 const DIALLED: &str = "a line uses only the sockets that it has dialled";
+const HAS_LINGER: &str = "every TCP socket has this option";
 
-/// Sockets that reset, and never linger, when they are closed or their process dies.
+/// When their process dies, the kernel closes them in the ordinary way, and the fence goes on
+/// stopping late writes. It resets those that have carried a write without a fence, and those whose
+/// port a successor could otherwise not use.
 pub struct TcpSockets {
     registry: Arc<Registry>,
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
@@ -52,6 +56,7 @@ pub struct TcpSockets {
 struct Open {
     stream: TcpStream,
     departure: Departure,
+    keepalives: Keepalives,
     traffic: Traffic,
     /// There is none until a request has been overdue.
     repairer: Option<Box<Repairer>>,
@@ -64,6 +69,8 @@ struct Open {
     is_shared: bool,
     is_established: bool,
     is_silenced: bool,
+    /// Nothing but a reset would stop its writes, and it has yet to carry one.
+    is_unguarded: bool,
 }
 
 /// The way to a controller.
@@ -149,6 +156,7 @@ impl TcpSockets {
         }
         if dial.is_ping {
             socket.set_tcp_quickack(false)?; // This holds back the handshake's last segment.
+            reset_on_close(&socket)?;
         }
         if let Some(source) = dial.source {
             // Loopback has all its addresses. On Linux the option serves IPv6 too.
@@ -191,6 +199,7 @@ impl TcpSockets {
         self.open[id.0] = Some(Open {
             stream,
             departure: Departure::default(),
+            keepalives: Keepalives::default(),
             traffic: Traffic { sent: 0, received: 0, mark: Mark::NONE, interface },
             repairer: None,
             is_repairing: false,
@@ -200,6 +209,7 @@ impl TcpSockets {
             is_shared: dial.is_shared,
             is_established: false,
             is_silenced: false,
+            is_unguarded: guard != Guard::Fence,
         });
         Ok(SocketPath { source, guard, retransmit_after })
     }
@@ -219,14 +229,12 @@ impl TcpSockets {
     }
 
     fn set_options(&self, socket: &Socket) -> io::Result<()> {
-        socket.set_linger(Some(Duration::ZERO))?;
         socket.set_reuse_address(true)?;
         socket.set_tcp_nodelay(true)?;
         socket.set_priority(PRIORITY_INTERACTIVE)?;
         // These notice a pulled cable on an idle line, and end the socket of a paused process
         // before its mark can wrap around.
-        let keepalive = TcpKeepalive::new().with_time(IDLE_CHECK).with_interval(IDLE_CHECK / 2);
-        socket.set_tcp_keepalive(&keepalive)?;
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
         socket.set_tcp_user_timeout(Some(self.timeout + 2 * IDLE_CHECK))
     }
 
@@ -237,6 +245,15 @@ impl TcpSockets {
     fn get(&self, id: SocketId) -> &Open {
         self.open[id.0].as_ref().expect(DIALLED)
     }
+}
+
+fn reset_on_close(socket: &impl AsFd) -> io::Result<()> {
+    SockRef::from(socket).set_linger(Some(Duration::ZERO))
+}
+
+fn ask_for_acknowledgement(stream: &TcpStream, info: &libc::tcp_info) -> bool {
+    let position = Position::of(stream, info, sys::unacknowledged_bytes(stream));
+    position.and_then(|it| it.probe()).is_ok()
 }
 
 /// Until when payload is sure to pass under a mark that stops it by `limit`, and that mark.
@@ -273,6 +290,9 @@ impl Sockets for TcpSockets {
         let open = self.get_mut(id);
         open.is_established = open.stream.peer_addr().is_ok();
         let (is_established, error) = (open.is_established, open.stream.take_error()?);
+        if open.is_shared && is_established && qgate_address::close_would_keep_port(&open.stream) {
+            reset_on_close(&open.stream)?;
+        }
         if open.is_shared && (is_established || error.is_some()) {
             (self.is_shared_unanswered, self.first_abandoned) = (false, None);
         }
@@ -317,6 +337,9 @@ impl Sockets for TcpSockets {
         let info = sys::tcp_info(&open.stream);
         open.busy_before = sys::busy_time(&info);
         open.departure.prepare(&info);
+        if std::mem::take(&mut open.is_unguarded) {
+            reset_on_close(&open.stream).expect(HAS_LINGER);
+        }
     }
 
     fn time_to_acknowledge(&self, id: SocketId) -> Option<Range<Duration>> {
@@ -341,8 +364,13 @@ impl Sockets for TcpSockets {
 
     fn ask_for_acknowledgement(&mut self, id: SocketId) -> bool {
         let stream = &self.get(id).stream;
-        let position = Position::of(stream, &sys::tcp_info(stream), self.unacknowledged_bytes(id));
-        position.and_then(|it| it.probe()).is_ok()
+        ask_for_acknowledgement(stream, &sys::tcp_info(stream))
+    }
+
+    fn tend(&mut self, id: SocketId) -> Option<Duration> {
+        let Open { stream, keepalives, .. } = self.get_mut(id);
+        let info = sys::tcp_info(&*stream);
+        keepalives.tend(&info, || ask_for_acknowledgement(stream, &info))
     }
 
     fn can_interject(&self, id: SocketId) -> bool {
@@ -388,8 +416,27 @@ impl Sockets for TcpSockets {
         self.get(id).stream.shutdown(std::net::Shutdown::Write)
     }
 
+    fn finish(&mut self, id: SocketId, parting: Parting) {
+        let Some(open) = &self.open[id.0] else { return };
+        let prepare = |stream: &TcpStream| match parting {
+            Parting::Patient if !open.is_shared => SockRef::from(stream).set_linger(None),
+            Parting::Patient => qgate_address::close_leaving_port(stream),
+            Parting::Brisk if !open.is_shared => qgate_address::close_briskly(stream),
+            Parting::Brisk => qgate_address::close_leaving_port(stream)
+                .and_then(|()| qgate_address::close_briskly(stream)),
+        };
+        if open.is_silenced || open.stream.peer_addr().is_err() || prepare(&open.stream).is_err() {
+            return self.close(id);
+        }
+        if open.is_shared {
+            (self.is_shared_unanswered, self.first_abandoned) = (false, None);
+        }
+        self.open[id.0] = None;
+    }
+
     fn close(&mut self, id: SocketId) {
         let Some(open) = self.open[id.0].take() else { return };
+        reset_on_close(&open.stream).expect(HAS_LINGER);
         if open.is_silenced {
             // This fails only without the privilege that a source address needs anyway.
             _ = qgate_address::silence(&open.stream);

@@ -10,7 +10,9 @@ use mio::Interest;
 use mio::unix::SourceFd;
 use qgate_cell::Instant;
 use qgate_config::{Controller, Protocol};
-use qgate_device::{Dial, DialError, Lookup, Overheard, Segment, SocketId, SocketPath, Sockets};
+use qgate_device::{
+    Dial, DialError, Lookup, Overheard, Parting, Segment, SocketId, SocketPath, Sockets,
+};
 
 use crate::TcpSockets;
 use crate::sockets::{Aim, mark_until};
@@ -133,6 +135,10 @@ impl Sockets for DeviceSockets {
         self.udp.is_empty() && self.tcp.ask_for_acknowledgement(id)
     }
 
+    fn tend(&mut self, id: SocketId) -> Option<Duration> {
+        self.udp.is_empty().then(|| self.tcp.tend(id))?
+    }
+
     fn can_interject(&self, id: SocketId) -> bool {
         self.udp.is_empty() && self.tcp.can_interject(id)
     }
@@ -165,6 +171,10 @@ impl Sockets for DeviceSockets {
 
     fn half_close(&mut self, id: SocketId) -> io::Result<()> {
         if self.udp.is_empty() { self.tcp.half_close(id) } else { Ok(()) }
+    }
+
+    fn finish(&mut self, id: SocketId, parting: Parting) {
+        if self.udp.is_empty() { self.tcp.finish(id, parting) } else { self.close(id) }
     }
 
     fn close(&mut self, id: SocketId) {

@@ -11,8 +11,11 @@ use std::time::Duration;
 
 use qgate_types::Instant;
 
-use crate::line::sockets::{Dial, DialError, SocketId, SocketPath, Sockets};
-use crate::line::timing::{HANDSHAKE_WAIT_MAX, PORT_RELEASE, REACTION_MAX, REDIAL_GAP_MIN};
+use crate::line::pace::{AFTER_CONNECTION, AFTER_REFUSAL, Need, Pace};
+use crate::line::sockets::{Dial, DialError, Parting, SocketId, SocketPath, Sockets};
+use crate::line::timing::{
+    ACK_DELAY_USUAL, HANDSHAKE_WAIT_MAX, PORT_RELEASE, REACTION_MAX, REDIAL_GAP_MIN,
+};
 
 /// An old port is given up once this many pings from other ports have fared better.
 const MISSES_MAX: u8 = 2;
@@ -28,6 +31,10 @@ pub(crate) struct Dialer {
     /// The start of the present run of failures.
     pub(crate) failing_since: Option<Instant>,
     half_open: Option<HalfOpen>,
+    pace: Option<Pace>,
+    pub(crate) need: Need,
+    /// Until then the shared port may still be waiting for the device to take its last close.
+    closing_until: Instant,
 }
 
 /// What a handshake is for.
@@ -63,19 +70,22 @@ struct Attempt {
     path: SocketPath,
 }
 
-/// A connection that we reset.
+/// A connection that we ended.
 #[derive(Clone, Copy)]
 struct HalfOpen {
     source: SocketAddr,
     /// Whether the reset was probably lost, so that clearing it is worth a ping of its own.
     is_likely: bool,
+    /// After an ordinary close the port is left alone, unless the device turns others away.
+    was_reset: bool,
     misses: u8,
 }
 
 impl Dialer {
     pub(crate) fn new(socket: SocketId) -> Self {
-        let due_at = Instant::default();
-        Self { socket, attempt: None, due_at, tries: 0, failing_since: None, half_open: None }
+        let (attempt, due_at, tries, failing_since, half_open, pace, need, closing_until) =
+            Default::default();
+        Self { socket, attempt, due_at, tries, failing_since, half_open, pace, need, closing_until }
     }
 
     /// Takes the next step towards `goal`. Most attempts are given up after `wait`.
@@ -90,6 +100,10 @@ impl Dialer {
             self.restart(sockets);
         }
         let result = self.try_advance(now, sockets, goal, wait);
+        if matches!(result, Err(DialError::SourceUnavailable(..))) && now < self.closing_until {
+            (self.tries, self.due_at) = (0, now + REDIAL_GAP_MIN);
+            return Ok(None);
+        }
         if result.is_err() {
             self.restart(sockets);
             self.back_off(now);
@@ -108,16 +122,31 @@ impl Dialer {
         self.due_at = now + (outage / 16).clamp(REDIAL_GAP_MIN, REACTION_MAX);
     }
 
+    /// Notes that a connection has failed before it had served anything.
+    pub(crate) fn note_turned_away(&mut self, now: Instant) {
+        self.pace = Some(Pace::after(self.pace, now, AFTER_CONNECTION));
+    }
+
+    /// Notes that the device has served a connection, or that the next comes from another address.
+    pub(crate) fn forget_pace(&mut self) {
+        self.pace = None;
+    }
+
+    /// Notes an ordinary close of the connection from the shared port.
+    pub(crate) fn await_port(&mut self, now: Instant) {
+        self.closing_until = now + ACK_DELAY_USUAL;
+    }
+
     /// Forgets past failures, and any attempt under way.
     pub(crate) fn reset(&mut self, sockets: &mut dyn Sockets) {
         self.restart(sockets);
-        (self.tries, self.failing_since) = (0, None);
+        (self.tries, self.failing_since, self.pace) = (0, None, None);
     }
 
-    /// Has the next attempt come from `source`, whose connection has just been closed.
-    pub(crate) fn reuse(&mut self, source: SocketAddr, is_likely_half_open: bool) {
-        if is_likely_half_open || !self.suspects_half_open() {
-            self.half_open = Some(HalfOpen { source, is_likely: is_likely_half_open, misses: 0 });
+    /// Has a later attempt come from `source`, whose connection `is_likely` or not to be half open.
+    pub(crate) fn reuse(&mut self, source: SocketAddr, was_reset: bool, is_likely: bool) {
+        if is_likely || !self.suspects_half_open() {
+            self.half_open = Some(HalfOpen { source, is_likely, was_reset, misses: 0 });
         }
     }
 
@@ -126,12 +155,18 @@ impl Dialer {
     }
 
     pub(crate) fn due_at(&self) -> Instant {
-        self.due_at
+        let pace = self.pace.filter(|_| self.attempt.is_none());
+        self.due_at.max(pace.map(|it| it.due_at(self.need)).unwrap_or_default())
     }
 
     fn restart(&mut self, sockets: &mut dyn Sockets) {
-        if self.attempt.take().is_some() {
-            sockets.close(self.socket);
+        match self.attempt.take().map(|it| it.dial) {
+            // The device may just have accepted it.
+            Some(Dial { source: None, is_ping: false, .. } | Dial { is_shared: true, .. }) => {
+                sockets.finish(self.socket, Parting::Patient)
+            }
+            Some(_) => sockets.close(self.socket),
+            None => {}
         }
         self.due_at = Instant::default();
     }
@@ -143,7 +178,7 @@ impl Dialer {
         goal: Goal,
         wait: Duration,
     ) -> Result<Option<Handshake>, DialError> {
-        if self.attempt.is_none() && now >= self.due_at {
+        if self.attempt.is_none() && now >= self.due_at() {
             self.start(now, sockets, goal, wait)?;
         }
         let Some(Attempt { dial, began_at, path, .. }) = self.attempt else { return Ok(None) };
@@ -155,7 +190,7 @@ impl Dialer {
             Err(error) if error.kind() != ErrorKind::ConnectionRefused => return Err(error.into()),
             Err(_) if dial.is_ping => End::Refused,
             Err(error) => {
-                self.tries = 0;
+                (self.tries, self.pace) = (0, Some(Pace::after(self.pace, now, AFTER_REFUSAL)));
                 return Err(error.into());
             }
         };
@@ -181,8 +216,16 @@ impl Dialer {
         wait: Duration,
     ) -> Result<(), DialError> {
         self.tries = self.tries.wrapping_add(1);
-        let dial = self.plan(goal);
-        let path = sockets.dial(self.socket, dial)?;
+        let mut dial = self.plan(goal);
+        let mut dialled = sockets.dial(self.socket, dial);
+        // The kernel keeps the port for as long as it sees to that close itself.
+        if dialled.is_err()
+            && self.half_open.is_some_and(|it| !it.was_reset && dial.source == Some(it.source))
+        {
+            dial.source = None;
+            dialled = sockets.dial(self.socket, dial);
+        }
+        let path = dialled?;
         self.attempt = Some(Attempt { goal, dial, began_at: now, path });
         // Most waits are short, so a mended path is found soon. Every second one is twice as long,
         // every fourth four times, and so on, which gives a distant device its time too.
@@ -192,7 +235,8 @@ impl Dialer {
     }
 
     fn plan(&self, goal: Goal) -> Dial {
-        let old = self.half_open.map(|it| it.source);
+        let is_suspect = |it: &HalfOpen| it.was_reset || self.failing_since.is_some();
+        let old = self.half_open.filter(is_suspect).map(|it| it.source);
         let (source, is_ping) = match goal {
             Goal::Connect(shared @ Some(_)) if !self.suspects_half_open() => (shared, false),
             // A device or a firewall may ignore the old port, which only another port can show.

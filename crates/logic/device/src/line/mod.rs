@@ -12,7 +12,8 @@
 //! | `readers` | The one that such a controller gets by default, once it has passed a trial |
 //! | `onlookers` | The second connection, which keeps other stations' polls from feeding a watchdog |
 //! | `channel` | One place for a connection: opening it, filling it and replacing it |
-//! | `dialer` | Handshakes: their pace, and the port that they come from |
+//! | `dialer` | Handshakes, and the port that they come from |
+//! | `pace` | How soon a device that turns connections away gets the next |
 //! | `connection` | The requests in flight on one socket, their replies, their timers and their lost packets |
 //! | `stream` | How far a socket's bytes have got, and the fence's deadline for them |
 //! | `codec` | How a request is sent, and where a reply ends |
@@ -27,6 +28,7 @@ mod dialer;
 mod flight;
 pub(crate) mod health;
 mod onlookers;
+mod pace;
 pub(crate) mod pollers;
 pub(crate) mod profile;
 mod readers;

@@ -1,7 +1,5 @@
 //! Which connections should exist, and whether the controller is in reach. A steady line skips this.
 
-use std::time::Duration;
-
 use qgate_chain::{PutOff, Summary};
 use qgate_config::Controller;
 use qgate_types::{Instant, WriteSource};
@@ -70,10 +68,12 @@ impl Connections {
             .min(ping_at);
         step.profile.is_steady = is_working && self.is_steady(step);
         let (now, profile) = (step.now, &*step.profile);
-        let release_at =
-            Some(self.release_at(profile)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
-        own_at
-            .min(release_at)
+        let lacks_connection = self.writes.connection.is_none();
+        [self.release_at(profile)]
+            .into_iter()
+            .chain(lacks_connection.then(|| self.unreachable_at(step)))
+            .filter(|&at| at > now)
+            .fold(own_at, Instant::min)
             .min(self.polls.wake_at(now, profile))
             .min(self.readers.wake_at(now, profile))
             .min(self.onlookers.wake_at(now, profile))
@@ -254,7 +254,7 @@ impl Connections {
 
     /// Tells the queue of each new connection, and of each change in reach.
     fn report_reach(&mut self, step: &mut Step<'_>) {
-        let (now, failing_since) = (step.now, self.writes.dialer.failing_since);
+        let now = step.now;
         let reached = if !self.is_wanted {
             return;
         } else if self.open().any(DeviceConnection::is_stalled) {
@@ -262,7 +262,7 @@ impl Connections {
             false
         } else if self.writes.is_accepted(now, step.profile) {
             true
-        } else if failing_since.is_some_and(|since| now >= since + unreachable_after(step)) {
+        } else if now >= self.unreachable_at(step) {
             false
         } else {
             return;
@@ -270,11 +270,19 @@ impl Connections {
         let news = (reached, if reached { step.profile.health.connects } else { 0 });
         if self.reached.replace(news) != Some(news) {
             step.tell_of_line(LineEvent::Reach(reached));
+            step.device.reach.is_turned_away = !reached && self.writes.was_closed();
             step.profile.health.note_reach(reached, &step.profile.settings);
             if !reached && step.profile.codec() == Codec::Rtu {
                 meet(step.profile);
             }
         }
+    }
+
+    /// When connecting will have failed for too long.
+    fn unreachable_at(&self, step: &Step<'_>) -> Instant {
+        // A distant controller gets the time for a second attempt.
+        let wait = UNREACHABLE_AFTER.max(step.handshake_wait());
+        self.writes.dialer.failing_since.map_or(Instant::NEVER, |since| since + wait)
     }
 
     /// Whether requests wait for the device, and not for the line to get over a fault. A sound
@@ -298,11 +306,6 @@ impl Connections {
 /// The functions that the chain says to be refused since `device` has given exception 5.
 fn put_off(chain: &Summary, device: &str) -> Vec<PutOff> {
     chain.put_off().iter().filter(|it| it.device == device).cloned().collect()
-}
-
-/// How long connecting must fail. A distant controller gets the time for a second attempt.
-fn unreachable_after(step: &Step<'_>) -> Duration {
-    UNREACHABLE_AFTER.max(step.handshake_wait())
 }
 
 /// Prepares for a device that others have had since this line last did.

@@ -51,7 +51,7 @@ pub trait Sockets {
     /// When the kernel got the last bytes that were taken for sending, once it has.
     fn sent_at(&self, socket: SocketId) -> Option<Instant>;
 
-    /// Has the kernel time the next send, for [`Self::time_to_acknowledge`].
+    /// Says that the next send has a write. The kernel times it, for [`Self::time_to_acknowledge`].
     fn time_next_send(&mut self, _: SocketId) {}
 
     /// For how long bytes have awaited an acknowledgement since the last send that was timed, at
@@ -70,6 +70,11 @@ pub trait Sockets {
     /// Has the controller's TCP say again what it has received, and says whether it could be asked.
     fn ask_for_acknowledgement(&mut self, _: SocketId) -> bool {
         false
+    }
+
+    /// Keeps the kernel from taking an idle controller for lost. Says how soon to do so again, if ever.
+    fn tend(&mut self, _: SocketId) -> Option<Duration> {
+        None
     }
 
     /// Whether the socket's way can lose packets, and [`Self::interject`] may work on it.
@@ -100,11 +105,26 @@ pub trait Sockets {
     /// Tells the device that no more requests will come. The socket can still be read.
     fn half_close(&mut self, socket: SocketId) -> io::Result<()>;
 
+    /// Closes it as a station would, since some servers die of a reset. TCP may still repeat what is
+    /// unacknowledged, and the port may stay taken until the controller has answered.
+    fn finish(&mut self, socket: SocketId, _: Parting) {
+        self.close(socket);
+    }
+
     /// Resets the connection. What it has not sent is never sent.
     fn close(&mut self, socket: SocketId);
 
     /// Has the socket's [`Self::close`] tell the device nothing.
     fn silence(&mut self, socket: SocketId);
+}
+
+/// How an ordinary close goes on, once the controller's TCP has taken the end of the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parting {
+    /// Its program closes the other half when it likes.
+    Patient,
+    /// A reset follows, which frees the slot of a program that hangs, and this machine's port.
+    Brisk,
 }
 
 /// What is known of a controller's host name.

@@ -8,7 +8,7 @@ use crate::Supersedes;
 use crate::border::LineEvent;
 use crate::line::connection::DeviceConnection;
 use crate::line::health::Trouble;
-use crate::line::sockets::SocketId;
+use crate::line::sockets::{Parting, SocketId};
 use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 
@@ -16,13 +16,15 @@ use crate::line::timing::{ACK_DELAY_USUAL, REACTION_MAX};
 pub(super) enum Ending {
     /// It is no longer needed, or must make way for another.
     Retired,
+    /// Another node's connection has taken its place.
+    Superseded,
     /// The device is done with it: it has had its one request, or has been evicted.
     Spent,
     Failed(Trouble),
 }
 
 impl Channel {
-    /// Resets the connection, and prepares for the next.
+    /// Closes the connection, and prepares for the next.
     pub(super) fn end(
         &mut self,
         step: &mut Step<'_>,
@@ -60,7 +62,20 @@ impl Channel {
         if self.shared_source.is_some() && (is_cut || step.cell.is_deposed) {
             step.sockets.silence(connection.stream.socket);
         }
-        let closed = connection.close(step, peer_reset);
+        if has_worked {
+            self.dialer.forget_pace();
+        }
+        let parting = match ending {
+            // No connection is left to close, or the next handshake must not wait for it.
+            Ending::Superseded | Ending::Failed(Trouble::Unacknowledged) => None,
+            _ if peer_reset || self.carries_writes() && step.profile.must_reconnect => None,
+            Ending::Retired => Some(Parting::Patient),
+            Ending::Spent | Ending::Failed(_) => Some(Parting::Brisk),
+        };
+        let closed = connection.close(step, peer_reset, parting);
+        if !closed.was_reset && self.shared_source.is_some() {
+            self.dialer.await_port(now);
+        }
 
         let is_done_with =
             peer_closed || matches!(ending, Ending::Spent | Ending::Failed(Trouble::SingleUse));
@@ -76,7 +91,8 @@ impl Channel {
             && has_handshakes
             && (closed.has_unknown_write || !is_done_with)
         {
-            self.dialer.reuse(source, closed.has_unknown_write || closed.was_unacknowledged);
+            let is_half_open = closed.has_unknown_write || closed.was_unacknowledged;
+            self.dialer.reuse(source, closed.was_reset, is_half_open);
         }
         if self.carries_writes() && !is_done_with && step.profile.must_answer_first() {
             step.profile.probe.demand();
@@ -107,6 +123,7 @@ impl Channel {
                     self.dialer.failing_since = self.dialer.failing_since.or(waiting_since);
                 }
                 self.dialer.back_off(now);
+                self.dialer.note_turned_away(now);
                 if self.carries_writes() && !was_precaution {
                     step.profile.probe.demand();
                 }

@@ -117,7 +117,7 @@ impl Channel {
         self.send_batch(step, connection);
     }
 
-    /// Resets the connection at once, and gives back every request in flight.
+    /// Ends the connection at once, and gives back every request in flight.
     pub(crate) fn close(&mut self, step: &mut Step<'_>) {
         if let Some(connection) = self.connection.take() {
             self.end(step, *connection, Ending::Retired);
@@ -129,11 +129,17 @@ impl Channel {
     /// Notes that writes must from now on come from `source`.
     pub(crate) fn handle_source(&mut self, source: WriteSource) {
         self.dialer.failing_since = None;
+        self.dialer.forget_pace();
         self.is_superseded = self.shared_source.map(WriteSource::Shared) == Some(source);
     }
 
     pub(crate) fn was_turned_away(&self) -> bool {
         self.was_turned_away
+    }
+
+    /// Whether the device has accepted the last connection, and closed it unserved.
+    pub(crate) fn was_closed(&self) -> bool {
+        self.was_turned_away && self.was_closed
     }
 
     /// Whether its connection is the one that `mode` asks for, and has been served.
@@ -236,7 +242,7 @@ impl Channel {
         connection.date_requests(step.sockets);
         connection.receive(step)?;
         if std::mem::take(&mut self.is_superseded) {
-            return Ok(Some(Ending::Retired));
+            return Ok(Some(Ending::Superseded));
         }
         connection.repair(step)?;
         connection.handle_time(step)?;

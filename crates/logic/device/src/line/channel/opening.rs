@@ -7,6 +7,7 @@ use crate::Supersedes;
 use crate::border::LineEvent;
 use crate::line::connection::DeviceConnection;
 use crate::line::dialer::{End, Goal, Handshake};
+use crate::line::pace::Need;
 use crate::line::profile::RoundTrips;
 use crate::line::sockets::DialError;
 use crate::line::step::Step;
@@ -31,6 +32,11 @@ impl Channel {
         {
             step.profile.round_trips = RoundTrips::default();
         }
+        self.dialer.need = match (step.queue().has_requests(), step.cell.leads) {
+            (true, _) => Need::Request,
+            (false, true) => Need::Readiness,
+            (false, false) => Need::Trial,
+        };
         let wait = step.handshake_wait();
         let Handshake { began_at, path, end } = match self.dialer.advance(
             step.now,

@@ -83,7 +83,7 @@ impl Channel {
     ) -> Option<Job> {
         while step.profile.only_listens()
             && offered.writes()
-            && !(self.was_turned_away && self.was_closed)
+            && !self.was_closed()
             && step.queue().has_writes()
             && connection.flights().all(|flight| !flight.job.is_write())
             && connection.abandon_reads(step)

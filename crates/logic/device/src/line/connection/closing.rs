@@ -3,24 +3,33 @@
 use qgate_chain::DropReason;
 
 use super::DeviceConnection;
+use crate::line::sockets::Parting;
 use crate::line::step::Step;
 use crate::line::stream::SocketStream;
 use crate::request::WriteResult;
 
 /// What a closed connection leaves behind.
 pub(crate) struct Closed {
-    /// The device had yet to acknowledge something, so it may have missed the reset too.
+    /// It didn't end in the ordinary way.
+    pub(crate) was_reset: bool,
+    /// The device had yet to acknowledge something then, so it may have missed the reset too.
     pub(crate) was_unacknowledged: bool,
     /// A write on it ended as [`WriteResult::Unknown`].
     pub(crate) has_unknown_write: bool,
 }
 
 impl DeviceConnection {
-    /// Resets the connection, and ends each request in flight with what is known of it.
+    /// Closes the connection, and ends each request in flight with what is known of it. That takes a
+    /// reset without a `parting`, or while a write is open.
     ///
     /// `peer_reset` says that the device got there first, and so may have thrown away bytes that
     /// its TCP stack had acknowledged.
-    pub(crate) fn close(mut self, step: &mut Step<'_>, peer_reset: bool) -> Closed {
+    pub(crate) fn close(
+        mut self,
+        step: &mut Step<'_>,
+        peer_reset: bool,
+        parting: Option<Parting>,
+    ) -> Closed {
         self.date_requests(step.sockets);
         self.close_by_order(step);
         self.drop_repeats(step);
@@ -31,7 +40,16 @@ impl DeviceConnection {
         self.stream.refresh_acknowledged(step.sockets);
         self.date_arrivals(step.sockets);
         let SocketStream { socket, acknowledged, written, .. } = self.stream;
-        step.sockets.close(socket);
+        let has_open_write =
+            self.has_unanswered_write() || self.flights.iter().any(|it| it.job.is_write());
+        // A slow device saves its acknowledgement of a read. With ids, a copy of that does no harm.
+        let is_delivered = acknowledged == written
+            || departed == written && step.profile.has_ids() && self.overdue().is_none();
+        let parting = parting.filter(|_| is_delivered && !has_open_write);
+        match parting {
+            Some(parting) => step.sockets.finish(socket, parting),
+            None => step.sockets.close(socket),
+        }
 
         let mut has_unknown_write = false;
         let mut unanswered_unit = self.unanswered_write.map(|(unit, _)| unit);
@@ -57,6 +75,11 @@ impl DeviceConnection {
         if let Some(unit) = unanswered_unit {
             step.profile.probe.demand_drain(Some(unit), step.profile.backlog_max());
         }
-        Closed { was_unacknowledged: acknowledged < written, has_unknown_write }
+        let was_reset = parting.is_none();
+        Closed {
+            was_reset,
+            was_unacknowledged: was_reset && acknowledged < written,
+            has_unknown_write,
+        }
     }
 }

@@ -93,6 +93,8 @@ pub(crate) struct DeviceConnection {
     /// When a reply that is short by its own layout is passed on as it is.
     short_reply_at: Instant,
     acknowledgements_checked_at: Instant,
+    /// When to [tend](Sockets::tend) it, if it is idle.
+    tend_at: Instant,
     overdue: Option<Overdue>,
     /// Requests that have timed out, and are newer than the last that was answered.
     silences: u32,
@@ -140,6 +142,7 @@ impl DeviceConnection {
             padding: 0,
             short_reply_at: Instant::NEVER,
             acknowledgements_checked_at: now,
+            tend_at: now,
             overdue: None,
             silences: 0,
             by_id: ById::default(),

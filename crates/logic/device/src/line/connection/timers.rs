@@ -22,7 +22,7 @@ impl DeviceConnection {
         let ready_at =
             Some(self.ready_at(profile)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
         match self.is_idle() {
-            true => ready_at,
+            true => ready_at.min(self.tend_at),
             false => (ready_at.min(self.due_at(profile)))
                 .min(self.stream.fence_due_at(self.fence_limit()))
                 .min(self.ask_at())
@@ -34,7 +34,7 @@ impl DeviceConnection {
     /// with silence. An answer usually comes sooner, which saves working those out.
     pub(crate) fn steady_until(&self, timing: &Timing) -> Instant {
         if self.is_idle() {
-            return Instant::NEVER;
+            return self.tend_at;
         }
         let patience = (ACK_DELAY_USUAL / 2).min(timing.cutoff() / 4);
         let due_at = |it: &Flight| {
@@ -67,6 +67,9 @@ impl DeviceConnection {
         self.handle_time_by_order(step)?;
         if !self.is_idle() {
             self.stream.fence_by(step.sockets, self.fence_limit(), now)?;
+        } else if now >= self.tend_at {
+            let gap = step.sockets.tend(self.stream.socket);
+            self.tend_at = gap.map_or(Instant::NEVER, |it| now + it);
         }
         Ok(())
     }

@@ -88,6 +88,22 @@ fn only_the_fence_stops_the_write_of_a_node_that_is_cut_and_paused() {
 
 #[test]
 #[ignore = "needs root, ip and nft"]
+fn the_write_of_a_node_that_is_cut_and_killed_never_arrives() {
+    for policy in [Policy::Auto, Policy::Off] {
+        on_a_network(policy, 1, |rig, network| {
+            let write = network.cut_write(rig);
+            // Dropping the sockets does to them what the kernel does after a kill.
+            *rig = Rig::fenced(policy, network.device.address, |_| {});
+            sleep(2 * DEADLINE);
+            network.controller.heal();
+            sleep(AFTERMATH);
+            assert!(network.device.log.receipts(&write).is_empty(), "{policy:?}");
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
 fn later_requests_do_not_revive_an_expired_write() {
     on_a_network(Policy::Auto, 8, |rig, network| {
         let expired = network.cut_write(rig);

@@ -17,8 +17,8 @@ const STRICT_FIREWALL: &str = "nft 'table inet strict {
     chain in { type filter hook input priority 0; ct state invalid drop; }
     chain out { type filter hook output priority 0; ct state invalid drop; }
 }'";
-const SOURCE: &str = "10.0.0.9:50200";
-const HOLD_SOURCE: &str =
+pub(super) const SOURCE: &str = "10.0.0.9:50200";
+pub(super) const HOLD_SOURCE: &str =
     "ip route add local 10.0.0.9 dev lo table 9; ip rule add not iif lo table 9";
 /// The kernel's segments have a timestamp, and copies have no option.
 const KERNELS_DATA: &str = "tcp doff > 5 tcp flags & psh == psh";

@@ -1,5 +1,6 @@
 //! The line on the kernel's sockets.
 
+mod closes;
 mod deadlines;
 mod device;
 mod failover;

@@ -10,6 +10,7 @@ mod ignored;
 mod late_replies;
 mod lengths;
 mod loss;
+mod manners;
 mod network;
 mod odd_replies;
 mod quirks;

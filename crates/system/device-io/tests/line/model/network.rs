@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qgate_cell::Instant;
 use qgate_config::Controller;
-use qgate_device::{Dial, DialError, Guard, SocketId, SocketPath, Sockets};
+use qgate_device::{Dial, DialError, Guard, Parting, SocketId, SocketPath, Sockets};
 
 use super::clock::{self, now};
 use crate::rig::Network;
@@ -51,6 +51,7 @@ struct State {
     is_cut: bool,
     is_reset: bool,
     is_ended_by_node: bool,
+    is_reset_by_node: bool,
     has_news: bool,
 }
 
@@ -77,6 +78,10 @@ impl Stream {
     pub(super) fn is_open(&self) -> bool {
         let state = self.0.borrow();
         !state.refuses_bytes && !state.is_ended_by_node
+    }
+
+    pub(super) fn was_reset_by_node(&self) -> bool {
+        self.0.borrow().is_reset_by_node
     }
 
     /// Takes all that has arrived.
@@ -246,6 +251,13 @@ impl Sockets for Memory {
     }
 
     fn close(&mut self, socket: SocketId) {
+        if let Some(Some(stream)) = self.open.get(&socket.0) {
+            stream.0.borrow_mut().is_reset_by_node = true;
+        }
+        self.finish(socket, Parting::Brisk);
+    }
+
+    fn finish(&mut self, socket: SocketId, _: Parting) {
         if let Some(Some(stream)) = self.open.remove(&socket.0) {
             stream.0.borrow_mut().is_ended_by_node = true;
         }
