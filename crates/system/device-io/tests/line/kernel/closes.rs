@@ -1,12 +1,12 @@
 //! What a device's program sees when a connection ends, and that an idle one doesn't.
 
 use std::io::{ErrorKind, Read};
-use std::sync::Mutex;
-use std::sync::mpsc::{Receiver, channel};
 
 use qgate_cell::WriteSource;
 use qgate_device::Demand;
 use qgate_netlab::Host;
+use qgate_priority::Mutex;
+use qgate_priority::channel::{Receiver, channel};
 
 use super::device::Device;
 use super::loss::{HOLD_SOURCE, SOURCE};
@@ -35,7 +35,7 @@ fn telling_of_resets() -> (Device, Mutex<Receiver<bool>>) {
 }
 
 fn was_reset(endings: &Mutex<Receiver<bool>>) -> bool {
-    endings.lock().unwrap().recv_timeout(AMPLE).expect("the connection ends")
+    endings.lock().recv_timeout(AMPLE).expect("the connection ends")
 }
 
 fn hang_up(rig: &mut Rig) {
@@ -100,7 +100,7 @@ fn a_close_that_crosses_the_device_s_own_leaves_neither_end_in_time_wait() {
         let mut rig = Rig::new(device.address, |_| {});
         rig.queue.source = Some(WriteSource::Shared(SOURCE.parse().unwrap()));
         assert_eq!(rig.write(1), Fate::Answered);
-        let mut stream = streams.lock().unwrap().recv().unwrap();
+        let mut stream = streams.lock().recv().unwrap();
         // The node's first FIN is lost, so the device's leaves before it has heard of that.
         controller.lose("tcp flags & fin == fin numgen inc mod 1000 == 0");
         rig.queue.wanted = false;
