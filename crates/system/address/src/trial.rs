@@ -35,9 +35,10 @@ pub enum TrialError {
 pub fn try_takeover(source: Ipv4Addr, to: SocketAddrV4) -> Result<(), TrialError> {
     let from = SocketAddrV4::new(source, TRIAL_PORT);
     let first = connect(from, to).map_err(TrialError::Refused)?;
-    let revealed = reveal(&first, from, to);
+    // Whatever stops a tickle may stop a FIN, so that failure ends with a reset.
+    reveal(&first, from, to).map_err(TrialError::Stuck)?;
     close(first);
-    revealed.and_then(|()| connect(from, to)).map(close).map_err(TrialError::Stuck)
+    connect(from, to).map(close).map_err(TrialError::Stuck)
 }
 
 /// Connects as a leader does, with a tickle in each attempt but the first.
