@@ -16,6 +16,8 @@ A cell that has never run counts as ready, or the first `systemctl enable --now`
 `--can-stop` asks about the two nodes that would remain, and never about the one that stops, so a dead node can be rebooted. What the reports don't show counts against the stop.
 "Behind" is the engine's own test for a successor, and capacity is the headroom that `status` shows, so the command adds no threshold. One of the two must reach all controllers that work now, since only one leads.
 
+Headroom is a share of the time that a loop was given, so it says nothing of a node that other work keeps off its cores. With two nodes, every write waits for both. So a node also counts against the stop if it has lost two fifths of a deadline, or had a flush as long, in two of its last three samples of 2 s. Those are the moments by which `status` explains lost writes. One stall alone doesn't count, and nor does the last minute's sum, since either would hold a patching tool up for what is over.
+
 Having `status` itself exit with 1 while a node is down was weighed. Its code means that writes arrive, and scripts rely on that.
 
 ## Cost

@@ -21,6 +21,11 @@ impl Moments {
         Self(self.0 & !(cause | cause << 1 | cause >> 1))
     }
 
+    /// Whether it goes on: it is in two of the sample under way and the two before.
+    pub(crate) fn go_on(self) -> bool {
+        (self.0 & 0b111).count_ones() >= 2
+    }
+
     /// Whether over half of them are close to one of `cause`.
     pub(crate) fn are_mostly_near(self, cause: Self) -> bool {
         2 * self.apart_from(cause).0.count_ones() < self.0.count_ones()

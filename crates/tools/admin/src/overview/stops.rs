@@ -7,11 +7,12 @@ use qgate_config::{Controller, FencePolicy, Plant};
 
 use super::views::{Delivery, Views};
 use super::{Overview, Reports};
-use crate::{CellSnapshot, FenceMode, Snapshot};
+use crate::{CellSnapshot, FenceMode, Report, Snapshot, Strain};
 
 /// One of the two nodes that would be left to a cell.
 #[derive(Clone, Copy)]
 struct Remaining<'a> {
+    report: &'a Report,
     node: &'a Snapshot,
     view: &'a CellSnapshot,
 }
@@ -32,6 +33,7 @@ impl Overview {
                 .zip(unfit_to_lead(plant, &views, remaining[1]))
                 .map_or(Ok(()), |(one, other)| Err(format!("{one}, and {other}")))?;
             check_floating_addresses(&views, remaining)?;
+            remaining.iter().try_for_each(|it| check_pace(it.report))?;
             remaining.iter().try_for_each(|it| self.check_capacity(&it.node.name, node))
         };
         let cells = plant.cells_of(node);
@@ -55,16 +57,16 @@ fn remaining<'a>(
 ) -> Result<[Remaining<'a>; 2], String> {
     let of_node = |name: &String| {
         let report = reports.get(name).and_then(|it| it.as_ref().ok());
-        let node = &report.ok_or_else(|| format!("{name} doesn't answer"))?.snapshot;
+        let report = report.ok_or_else(|| format!("{name} doesn't answer"))?;
         let view = views.of_node(name).ok_or_else(|| format!("{name} lacks the cell"))?;
-        Ok::<_, String>(Remaining { node, view })
+        Ok::<_, String>(Remaining { report, node: &report.snapshot, view })
     };
     let others = Vec::from_iter(views.cell.nodes.iter().filter(|it| *it != stopped));
     Ok([of_node(others[0])?, of_node(others[1])?])
 }
 
 fn check_quorum(views: &Views<'_>, [one, other]: [Remaining<'_>; 2]) -> Result<(), String> {
-    for (Remaining { node, view }, peer) in [(one, &other.node.name), (other, &one.node.name)] {
+    for (Remaining { node, view, .. }, peer) in [(one, &other.node.name), (other, &one.node.name)] {
         let state = match view.status.phase {
             _ if node.leaving => "is stopping",
             Phase::Halted => "has halted",
@@ -82,9 +84,21 @@ fn check_quorum(views: &Views<'_>, [one, other]: [Remaining<'_>; 2]) -> Result<(
     behind.map_or(Ok(()), |it| Err(format!("{} is catching up", it.node.name)))
 }
 
+/// Every write would wait for both nodes. Headroom leaves out the time that a node has lost.
+fn check_pace(report: &Report) -> Result<(), String> {
+    let trouble = match report.recent_lost_time.worst() {
+        _ if !report.strained_at.go_on() && !report.flushed_slowly_at.go_on() => return Ok(()),
+        _ if !report.strained_at.go_on() => "flushes too slowly",
+        Strain::Paused => "keeps being paused",
+        Strain::Starved => "is being kept off its cores",
+        Strain::Full => "is full",
+    };
+    Err(format!("{} {trouble}", report.snapshot.name))
+}
+
 /// Why a node couldn't send the writes that arrive at present.
 fn unfit_to_lead(plant: &Plant, views: &Views<'_>, remaining: Remaining<'_>) -> Option<String> {
-    let Remaining { node: Snapshot { name, fence, .. }, view } = remaining;
+    let Remaining { node: Snapshot { name, fence, .. }, view, .. } = remaining;
     let is_missed = |controller: &&Controller| {
         views.lacking(controller).chain(views.cut_off_from(&controller.name)).any(|it| it == name)
             || view.status.unreached.contains(&controller.name)

@@ -10,8 +10,15 @@ type Edit = fn(&mut Snapshot);
 /// Waits until the first cell's objection to a stop of its leader `a` is `wanted`.
 #[track_caller]
 fn await_objection(rig: &Rig, wanted: &str) {
+    await_objection_while(rig, wanted, |_| {});
+}
+
+/// The same while `befall` keeps happening to node `b`.
+#[track_caller]
+fn await_objection_while(rig: &Rig, wanted: &str, befall: Edit) {
     let (client, mut found) = (Client::new(&rig.plant).unwrap(), String::new());
     let is_wanted = |_| {
+        rig.edit(1, befall);
         let objections = client.objections_to_stop("a").into_iter();
         found = objections.filter(|(cell, _)| cell == "c1").map(|(_, why)| why).collect();
         std::thread::sleep(std::time::Duration::from_millis(50));
@@ -73,6 +80,16 @@ fn a_node_can_stop_only_if_the_other_two_would_take_its_cells_writes() {
     await_objection(&rig, "b is catching up");
     rig.servers[2] = None;
     await_objection(&rig, "c doesn't answer");
+}
+
+#[test]
+fn nor_while_one_of_them_is_starved_of_cores() {
+    let rig = Rig::start();
+    set(&rig, 10, [|_| {}; 2]);
+    await_objection_while(&rig, "b is being kept off its cores", |it| {
+        it.lost_time.starved_ms += 25
+    });
+    await_objection(&rig, "");
 }
 
 #[test]
