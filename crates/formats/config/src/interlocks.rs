@@ -97,6 +97,12 @@ impl Interlocks {
 }
 
 impl Interlock {
+    /// Reads a start and its setpoints, as a plant file spells them.
+    pub fn parse(start: &str, after: &[&str]) -> Result<Self, String> {
+        let after = after.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
+        Ok(Self { start: start.parse()?, after })
+    }
+
     /// Those of a start that goes to `unit`.
     fn setpoints(&self, unit: Option<u8>) -> impl Iterator<Item = (Option<u8>, Span)> {
         self.after.iter().map(move |it| (it.unit.or(self.start.unit).or(unit), it.span))
