@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use qgate_consensus::{CellId, Instant, PeerId};
+use qgate_station::{LoggedWrite, NotedConnection};
 pub use qgate_types::TIMEOUT_MIN;
 use qgate_types::{Claim, Parcel};
 
@@ -75,6 +76,15 @@ pub enum Event {
         /// Boxed, since all other events are far more common.
         parcel: Box<Parcel>,
     },
+    /// Carry on a connection of a floating address's former holder, if its station bears out the notes.
+    Inherit {
+        /// Whose address it is.
+        controller: ControllerId,
+        /// What is known of it.
+        inheritance: Box<Inheritance>,
+    },
+    /// [Begin the notes](crate::Engine::begin_notes) anew of the connections to this controller's floating address.
+    Renote(ControllerId),
     /// A peer's chain contradicts a record that this node knows is committed. The node keeps its
     /// copy as evidence and from now on only relays for this cell.
     Halted {
@@ -85,6 +95,37 @@ pub enum Event {
         /// The chains differ at or before this index.
         index: u64,
     },
+}
+
+/// A connection whose holder has lost its floating address.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Inheritance {
+    /// What that holder has said of it.
+    pub notes: NotedConnection,
+    /// When that holder was last heard.
+    pub heard_at: Instant,
+    /// Its writes in the log, from its oldest open request on.
+    pub logged: Vec<LoggedWrite>,
+    /// What dates the copies of its requests.
+    pub clock: HolderClock,
+}
+
+/// The clock of the process `incarnation` read `theirs` no earlier than this node's read `ours`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct HolderClock {
+    pub(crate) incarnation: u64,
+    pub(crate) theirs: Instant,
+    pub(crate) ours: Instant,
+}
+
+impl HolderClock {
+    /// The earliest that this node's clock can have read when that of a process read `at`, if that is known.
+    /// A copy names its process by the low half of that number.
+    pub fn convert(self, incarnation: u64, at: Instant) -> Option<Instant> {
+        let (ahead, behind) = (at.since(self.theirs), self.theirs.since(at));
+        let ours = self.ours + ahead - behind - qgate_consensus::drift(ahead + behind);
+        (incarnation as u32 == self.incarnation as u32).then_some(ours)
+    }
 }
 
 /// Whether a node wants to be rid of a floating address.

@@ -156,6 +156,11 @@ impl Sessions {
         }
     }
 
+    /// Those that it will give, and some that have closed.
+    pub fn queued(&self) -> impl Iterator<Item = u64> {
+        self.to_send.iter().copied()
+    }
+
     /// Whether that may give one.
     pub fn has_to_send(&self) -> bool {
         !self.to_send.is_empty()

@@ -25,6 +25,8 @@ pub enum Timer {
     Receipts,
     /// The next look at the connections that are moving between nodes.
     Handover,
+    /// The next step for the connections that outlive a node.
+    Keeping,
 }
 
 impl<J: Journal, N: Network> Shard<J, N> {
@@ -45,6 +47,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
             (stations.probes_due_at(), Timer::Probes),
             (stations.chase_due_at(), Timer::Receipts),
             (stations.handover_due_at(), Timer::Handover),
+            (stations.keeping_due_at(), Timer::Keeping),
         ];
         others.into_iter().fold(sweep, Ord::min)
     }

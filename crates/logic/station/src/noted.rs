@@ -109,6 +109,11 @@ impl NotedConnection {
         self.progress.first_open
     }
 
+    /// Whether every request that has ended has had its reply. The chain then has each such write.
+    pub fn has_lost_nothing(&self) -> bool {
+        !self.progress.has_silence
+    }
+
     /// Whether the notes have all that an heir needs.
     pub fn is_whole(&self) -> bool {
         self.progress.is_plain

@@ -5,6 +5,7 @@ mod administration;
 mod cells;
 mod devices;
 mod membership;
+mod notes;
 mod operator;
 mod passages;
 mod peers;

@@ -62,7 +62,7 @@ impl Batch<'_> {
         record: &Record<'_>,
         mut proposal: Proposal<'_>,
     ) -> Result<(), PacketError> {
-        let Self { proposer, egress, host, consensus, .. } = self;
+        let Self { proposer, egress, addresses, host, consensus, .. } = self;
         let origin = record.origin();
         let origin = origin.ok_or(PacketError::Misbehaved("only a leader makes that record"))?;
         let tip = consensus.tip().expect("it leads");
@@ -72,7 +72,10 @@ impl Batch<'_> {
             if tip.accounts_for(origin) {
                 return Ok(());
             } else if record.time().is_some_and(|time| tip.may_have_forgotten(origin, time)) {
-                note_in_its_place(host, consensus, origin.stand_in(), record);
+                // A second record could call a forwarded write dropped, and none could lose a refusal.
+                let text =
+                    format!("an old disk had {}, which may be logged already", describe(record));
+                note(host, consensus, origin.stand_in(), &text);
                 return Ok(());
             }
         }
@@ -82,6 +85,15 @@ impl Batch<'_> {
         }
         match *record {
             _ if tip.has_reached(origin) => {}
+            // Its heir may run it, and the chain must not also call it dropped.
+            Record::Write(write)
+                if let Some(epoch) = proposal.noted_in
+                    && !matches!(proposal.condition, Condition::InDoubt)
+                    && addresses.has_ended(tip, &egress.controllers, write.controller, epoch) =>
+            {
+                let text = format!("left {} to its connection's next node", describe(record));
+                note(host, consensus, origin, &text);
+            }
             Record::Write(write) if let Condition::InDoubt = proposal.condition => {
                 let logged = consensus.propose(host, record, proposal.body, Instant::default());
                 egress.push_in_doubt(host.instant(), logged.index, &write);
@@ -134,14 +146,9 @@ fn is_inherited(host: &Host, proposer: Option<PeerId>, origin: Origin) -> bool {
     own.is_some_and(|own| ![own, Origin::twin_of(own)].contains(&origin.incarnation))
 }
 
-/// A second record could call a forwarded write dropped, and none could lose a refusal.
-fn note_in_its_place(
-    host: &mut Host,
-    consensus: &mut Consensus,
-    origin: Origin,
-    kept: &Record<'_>,
-) {
-    let what = match *kept {
+/// Words for a record that a note stands for.
+fn describe(kept: &Record<'_>) -> String {
+    match *kept {
         Record::Write(Write { station, controller, unit, pdu, time, .. }) => {
             let pdu =
                 String::from_iter(pdu.iter().take(PDU_BYTES_MAX).map(|it| format!("{it:02x}")));
@@ -149,8 +156,10 @@ fn note_in_its_place(
         }
         Record::Refused { count, time, .. } => format!("a count of {count} refusals since {time}"),
         _ => kept.kind().to_owned(),
-    };
-    let text = &format!("an old disk had {what}, which may be logged already");
+    }
+}
+
+fn note(host: &mut Host, consensus: &mut Consensus, origin: Origin, text: &str) {
     let (node, time, topic) = (&host.identity.name.clone(), host.now.wall, Topic::Recovered);
     consensus.propose_record(host, &Record::Note { origin, time, topic, node, text });
 }

@@ -75,6 +75,9 @@ impl<N: Network> Stations<N> {
     }
 
     pub(super) fn reset(&mut self, engine: &mut Engine<impl Journal>, now: Instant, slot: usize) {
+        if self.puts_off_reset(engine, now, slot) {
+            return;
+        }
         if let Some(count) = self.reset_log.admit(now) {
             let station = self.endpoints[slot].station;
             tracing::warn!(%station, count, "reset a connection whose station was out of reach");

@@ -10,6 +10,7 @@ use qgate_station::backlog::STATION_SILENCE_MAX;
 use qgate_station::{HANDSHAKE_TIME_MAX, Session, Settings, Socket};
 
 use super::Network;
+use super::keeping::Guard;
 use super::port::StationIdentity;
 
 /// No station waits longer for a reply, so none has a retry to come after this.
@@ -39,6 +40,8 @@ pub(super) struct Endpoint<N: Network> {
     pub(super) flow: Flow,
     /// Its new polls are refused, since its queue keeps the address on a node that is stopping.
     pub(super) sheds_polls: bool,
+    /// Set while the peers get its notes.
+    pub(super) guard: Option<Guard>,
     pub(super) socket: N::Socket,
 }
 
@@ -53,8 +56,12 @@ pub(super) enum Flow {
         origin: u32,
         offset: u32,
     },
-    /// They stay in the socket, since the node is leaving.
+    /// They stay in the socket, since the node is leaving or will reset it.
     Shut,
+    /// They stay there until the station has borne out a lost holder's notes.
+    Unproved,
+    /// They are left to an heir.
+    Abandoned,
 }
 
 impl<N: Network> Endpoint<N> {
@@ -92,6 +99,7 @@ impl<N: Network> Endpoint<N> {
             admission: Admission::default(),
             flow: Flow::Open,
             sheds_polls: false,
+            guard: None,
             socket,
         };
         Ok((endpoint, session))

@@ -45,6 +45,9 @@ impl<N: Network> Stations<N> {
             if session.must_hurry() {
                 sessions.hurried.push(id);
             }
+            if sessions[id].has_unnoted_replies() {
+                self.list_for_note(slot);
+            }
             self.schedule_read(sessions, slot);
             self.report_verdicts(engine, id);
         }

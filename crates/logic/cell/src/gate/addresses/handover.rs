@@ -59,6 +59,8 @@ pub(super) struct Taking {
     giver: Option<(u64, Instant)>,
     /// The epoch right before this node's own, while that lasts, and until when its parcels are awaited.
     inherited: Option<(u64, Instant)>,
+    /// The same epoch and its holder, until this node begins to serve.
+    pub(super) former: Option<(u64, Option<PeerIndex>)>,
     /// How many committed records have been followed.
     followed: u64,
     /// The last epoch in those, and its holder unless that is this node.
@@ -171,7 +173,8 @@ impl Taking {
         let peer = PEERS.into_iter().find(|&it| consensus.peer_name(host, it) == holder.node);
         let former = self.last.replace((holder.since, peer));
         let is_heir = holder.node == host.identity.name && stayed(log, address, from..holder.since);
-        self.inherited = former.filter(|_| is_heir).map(|(epoch, peer)| {
+        self.former = former.filter(|_| is_heir);
+        self.inherited = self.former.map(|(epoch, peer)| {
             let is_planned = peer.is_some_and(|it| consensus.is_alive(host, it) && is_sound(it));
             (epoch, host.instant() + host.timing.write_hold() * u32::from(is_planned))
         });

@@ -13,7 +13,7 @@ mod source;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
-use qgate_chain::{DropReason, Record, SetpointNews};
+use qgate_chain::{DropReason, Record, SetpointNews, Summary};
 use qgate_consensus::{CellKey, Consensus, Instant, Link, PEERS, PeerId, PeerIndex};
 use qgate_types::{
     AddressConfig, AddressStatus, Claim, Parcel, RETRY_GAP, Standing, TIMEOUT_MIN, Tenure,
@@ -28,7 +28,7 @@ use super::ingress::Ingress;
 use crate::host::Host;
 use crate::placement::{NodeIndex, Seat, WIND_DOWN_AFTER};
 use crate::request::{Departure, Event};
-use crate::wire::Message;
+use crate::wire::{Message, Noting};
 
 /// A record that the leader should append.
 struct Assignment {
@@ -162,6 +162,35 @@ impl Addresses {
         let peers = &mut CellPeers { host, consensus, cell: self.cell };
         if let Some(it) = self.floating.iter_mut().find(|it| it.slot == slot) {
             it.giving.handle_drained(peers, it.address, is_parked);
+        }
+    }
+
+    pub(crate) fn takes_notes(&self, slot: usize) -> bool {
+        self.floating.iter().any(|it| it.slot == slot && it.is_claimed())
+    }
+
+    /// Tells both peers of a connection, given its controller's slot and its own.
+    pub(crate) fn post_noting(
+        &mut self,
+        host: &mut qgate_consensus::Host,
+        consensus: &Consensus,
+        (controller, slot): (usize, usize),
+        noting: &Noting<'_>,
+    ) {
+        if let Some(it) = self.floating.iter_mut().find(|it| it.slot == controller) {
+            it.post_noting(host, (self.cell, consensus), slot as u32, noting);
+        }
+    }
+
+    /// Takes the same from a peer, in this incarnation.
+    pub(super) fn handle_noting(
+        &mut self,
+        sender: (PeerIndex, u64),
+        (address, slot): (IpAddr, u32),
+        noting: Noting<'_>,
+    ) {
+        if let Some(it) = self.floating_mut(address) {
+            it.handle_noting(sender, slot, noting);
         }
     }
 
@@ -416,6 +445,18 @@ impl Addresses {
         let is_its =
             |it: &&Floating| it.slots().any(|it| controllers[it].config.name == controller);
         self.floating.iter().find(is_its).is_some_and(|it| it.has_moved(tip, node, epoch))
+    }
+
+    /// Whether this `epoch` of `controller`'s floating address has ended by `tip`.
+    pub(super) fn has_ended(
+        &self,
+        tip: &Summary,
+        controllers: &Controllers,
+        controller: &str,
+        epoch: u64,
+    ) -> bool {
+        let its = self.floating.iter().find(|it| controllers[it.slot].config.name == controller);
+        its.and_then(|it| tip.holder(it.address)).is_some_and(|it| it.since != epoch)
     }
 
     /// Takes a peer's message about a floating address, which came over `link`.

@@ -57,7 +57,7 @@ impl KnownOutcomes {
         }
     }
 
-    pub(super) fn get(&self, write: WriteRef) -> Option<Outcome<&[u8]>> {
+    pub(in crate::gate) fn get(&self, write: WriteRef) -> Option<Outcome<&[u8]>> {
         Some(self.known[self.place_of(write).ok()?].1.borrowed())
     }
 

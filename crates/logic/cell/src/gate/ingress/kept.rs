@@ -41,10 +41,28 @@ enum Kept<'a> {
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
     },
+    /// Either, for a write that an heir of its connection may log once this `epoch` has ended.
+    Noted {
+        epoch: u64,
+        is_unreported: bool,
+        reason: DropReason,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+    },
 }
 
-/// How a kept write is to be logged.
-type Fate = (Condition, DropReason);
+/// How a kept write is to be logged, and the epoch in which it was noted.
+type Fate = (Condition, DropReason, Option<u64>);
+
+impl<'a> Kept<'a> {
+    fn of(noted_in: Option<u64>, is_unreported: bool, reason: DropReason, body: &'a [u8]) -> Self {
+        match noted_in {
+            Some(epoch) => Self::Noted { epoch, is_unreported, reason, body },
+            None if is_unreported => Self::Unreported { reason, body },
+            None => Self::Refusal { reason, body },
+        }
+    }
+}
 
 /// What is on the disk.
 #[derive(Default)]
@@ -132,7 +150,7 @@ impl Ingress {
         let next = (host.instant().0 + 1).next_multiple_of(FORBIDDEN_COUNT_GAP.as_nanos() as u64);
         self.on_disk.forbidden = (Some(count), Instant(next));
         if is_final {
-            self.relay.inherit(origin, (Condition::Refused, reason), body);
+            self.relay.inherit(origin, (Condition::Refused, reason, None), body);
         }
     }
 
@@ -164,7 +182,7 @@ impl Ingress {
                     // It has expired, and no leader can have it.
                     let (reason, body) = (record.deadline.reason, &record.body);
                     let key = (REFUSAL, host.identity.incarnation, sequence);
-                    self.put(host, key, Some(Kept::Refusal { reason, body }));
+                    self.put(host, key, Some(Kept::of(record.noted_in, false, reason, body)));
                 }
                 None => {}
             }
@@ -180,11 +198,7 @@ impl Ingress {
                 let key = (REFUSAL, origin.incarnation, origin.sequence);
                 self.on_disk.refusals.push((key, origin));
                 self.on_disk.unreported.extend(is_open.then_some(origin.sequence));
-                let kept = match is_open {
-                    true => Kept::Unreported { reason, body },
-                    false => Kept::Refusal { reason, body },
-                };
-                self.put(host, key, Some(kept));
+                self.put(host, key, Some(Kept::of(record.noted_in, is_open, reason, body)));
             }
         }
         if !has_quorum || self.on_disk.count.is_some() {
@@ -213,8 +227,13 @@ impl Ingress {
 fn read((kind, ..): KeptKey, mut value: &[u8]) -> Option<(Origin, Fate, &[u8])> {
     let (fate, body) =
         match wire::take(&mut value).ok().filter(|_| matches!(kind, REFUSAL | COUNT))? {
-            Kept::Refusal { reason, body } => ((Condition::Refused, reason), body),
-            Kept::Unreported { reason, body } => ((Condition::Unreported, reason), body),
+            Kept::Refusal { reason, body } => ((Condition::Refused, reason, None), body),
+            Kept::Unreported { reason, body } => ((Condition::Unreported, reason, None), body),
+            Kept::Noted { epoch, is_unreported, reason, body } => {
+                let condition =
+                    if is_unreported { Condition::Unreported } else { Condition::Refused };
+                ((condition, reason, Some(epoch)), body)
+            }
         };
     Some((Record::decode(body).ok()?.origin()?, fate, body))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::DropReason;
-use qgate_consensus::{Consensus, Fifo, Instant, Now, Timing};
+use qgate_consensus::{Consensus, Fifo, Instant, Now, PATIENCE, Timing};
 use qgate_device::{Asker, Meaning, Requester};
 use qgate_station::{
     Access, Arrived, Outlook, ReadError, Release, ReleasedPoll, Scratch, Socket, Taken, Way,
@@ -164,7 +164,11 @@ impl Ingress {
                 self.agenda.unlist_unless(member, member.session.holds_back());
                 return local;
             }
-            Some(Release::Write(write)) => {
+            Some(Release::Write(mut write)) => {
+                // By then the station has gone to any heir.
+                write.is_noted &=
+                    self.stranded_since.is_none_or(|at| write.arrival.instant < at + PATIENCE);
+                let logged = write.logged;
                 let entry = EntryId { connection: id, number: write.header.number };
                 let room = (&mut host.spare_writes, &mut host.buffers[0]);
                 let kept = StationWrite::new(room, host.base.origin(0), id, &write, (slot, config));
@@ -179,7 +183,13 @@ impl Ingress {
                     self.note_unlogged(host, (slot, config), times.0);
                 }
                 let sequence = self.relay.next_sequence();
-                let is_open = self.relay.take(host, kept, access, times).is_some();
+                let is_open = match logged {
+                    None => self.relay.take(host, kept, access, times).is_some(),
+                    Some((index, answer_by)) => {
+                        self.relay.await_logged(kept, index, answer_by);
+                        true
+                    }
+                };
                 if let Some((unit, it)) =
                     setpoints.filter(|_| self.relay.next_sequence() == sequence)
                 {

@@ -47,6 +47,7 @@ pub(in crate::gate) struct Outgoing {
     pub(in crate::gate) body: Body,
     pub(in crate::gate) deadline: Deadline,
     pub(super) condition: Condition,
+    pub(in crate::gate) noted_in: Option<u64>,
     /// Until then a write waits for its connection's earlier polls, though it may be committed.
     pub(super) not_before: Instant,
     /// When the relay took it, if it's a write that could then still be forwarded.
@@ -106,6 +107,7 @@ impl StationWrite {
             body: encode(buffer, &record),
             deadline: Deadline { cutoff, arrival: write.came_at, reason: DropReason::NoQuorum },
             condition: way.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
+            noted_in: way.epoch.filter(|_| write.is_noted),
             not_before: Instant(0),
             taken_in_time_at: None,
             slot,
@@ -163,6 +165,7 @@ impl Outgoing {
     ) -> Proposal<'_> {
         Proposal {
             condition: self.condition,
+            noted_in: self.noted_in,
             deadline: self.deadline.at(now).map(&convert),
             arrival: convert(self.deadline.arrival),
             open_us: self.open_us,

@@ -1,0 +1,241 @@
+//! The holder's part in a connection that outlives it.
+//!
+//! A station sees nothing that the peers haven't been sent: no reply, and no acknowledgement. So each turn
+//! posts its notes, sends the peers' packets, and only then lets those go. Nothing waits for a peer, and
+//! nothing here is needed for a right answer. An heir whose notes lack something finds that out, and resets.
+
+use std::time::Duration;
+
+use qgate_cell::{ControllerId, Engine, Instant, Journal, Sessions};
+use qgate_station::{Session, Socket};
+use qgate_types::{MEMORY, RETRY_GAP};
+
+use super::endpoint::{Endpoint, Flow};
+use super::inheriting::Unsettled;
+use super::{Network, Stations};
+
+/// So many connections are described in one turn, at a dozen system calls each.
+const BEGINNINGS_MAX: usize = 8;
+/// The notes begin anew this often, since an heir works out the socket's clock from the first.
+const RENEWAL_GAP: Duration = MEMORY;
+/// How often a reset that waits is looked at.
+const LOOK_GAP: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Keeping {
+    /// How many connections are guarded.
+    count: usize,
+    /// By their ids, those whose notes are to begin, those that have news, and those whose notes are leaving.
+    to_begin: Vec<u64>,
+    to_note: Vec<u64>,
+    to_allow: Vec<u64>,
+    /// Those that are to be reset unless they turn out to have an heir, and until when that is awaited.
+    to_reset: Vec<(u64, Instant)>,
+    pub(super) unsettled: Vec<Unsettled>,
+    has_posted: bool,
+}
+
+/// A connection whose station sees only what has been noted.
+pub(super) struct Guard {
+    epoch: u64,
+    /// The sequence number after the last byte in its notes.
+    read_end: u32,
+    renew_at: Instant,
+    is_listed: bool,
+}
+
+impl<N: Network> Stations<N> {
+    /// When there is next something to do for a kept connection.
+    pub(crate) fn keeping_due_at(&self) -> Instant {
+        let Keeping { to_begin, to_note, to_reset, unsettled, .. } = &self.keeping;
+        if !(to_begin.is_empty() && to_note.is_empty()) {
+            return self.now;
+        }
+        let reset_at = (!to_reset.is_empty()).then_some(self.now + LOOK_GAP);
+        unsettled.iter().map(|it| it.look_at).chain(reset_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Begins, renews or ends a connection's notes, as is due. Call it at each sweep, so that a connection
+    /// which lasts for one request costs nothing.
+    pub(super) fn review_keeping(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
+        let it = &self.endpoints[slot];
+        let session = &engine.peek_sessions()[it.id];
+        // The open requests of a new beginning would be lost to an heir.
+        let delay = RENEWAL_GAP * u32::from(!session.is_quiet());
+        if !self.is_to_be_kept(it, session) {
+            self.stop_keeping(engine, slot);
+        } else if it.guard.as_ref().is_none_or(|it| self.now >= it.renew_at + delay) {
+            self.keeping.to_begin.push(it.id);
+        }
+    }
+
+    /// Acts on [`Event::Renote`](qgate_cell::Event::Renote).
+    pub(crate) fn renote(&mut self, controller: ControllerId) {
+        if self.keeping.count > 0 {
+            let port = self.floating_port(controller);
+            let guarded = self.endpoints.iter().filter(|(_, it)| it.guard.is_some());
+            let its = guarded.filter(|(_, it)| Some(it.port) == port);
+            self.keeping.to_begin.extend(its.map(|(_, it)| it.id));
+        }
+    }
+
+    /// Has a connection's notes begin in the next turn, if it is to be kept.
+    pub(super) fn keep_soon(&mut self, id: u64) {
+        self.keeping.to_begin.push(id);
+    }
+
+    /// Notes that a connection may have news for the peers.
+    #[inline]
+    pub(super) fn list_for_note(&mut self, slot: usize) {
+        let Endpoint { id, guard, .. } = &mut self.endpoints[slot];
+        if guard.as_mut().is_some_and(|it| !std::mem::replace(&mut it.is_listed, true)) {
+            self.keeping.to_note.push(*id);
+        }
+    }
+
+    /// Frames the replies of the guarded connections, and posts all that is new of them.
+    pub(crate) fn post_notes(&mut self, engine: &mut Engine<impl Journal>) {
+        if self.keeping.count == 0 && self.keeping.to_begin.is_empty() {
+            self.keeping.has_posted = false;
+            return self.keeping.to_note.clear();
+        }
+        self.network.beat(engine.incarnation());
+        for _ in 0..BEGINNINGS_MAX {
+            let Some(id) = self.keeping.to_begin.pop() else { break };
+            self.slot_of(id).into_iter().for_each(|slot| self.begin_keeping(engine, slot));
+        }
+        for id in engine.peek_sessions().queued() {
+            self.slot_of(id).into_iter().for_each(|slot| self.list_for_note(slot));
+        }
+        self.keeping.has_posted = !self.keeping.to_note.is_empty();
+        while let Some(id) = self.keeping.to_note.pop() {
+            let Some(slot) = self.slot_of(id) else { continue };
+            let Endpoint { guard: Some(guard), socket, .. } = &mut self.endpoints[slot] else {
+                continue;
+            };
+            let read = engine.note(self.now, id, socket);
+            (guard.read_end, guard.is_listed) = (guard.read_end.wrapping_add(read as u32), false);
+            self.keeping.to_allow.extend((read > 0).then_some(id));
+            self.report_verdicts(engine, id);
+            self.schedule_write(engine.sessions(), slot);
+        }
+    }
+
+    /// Whether the last call may have posted any.
+    pub(crate) fn has_posted(&self) -> bool {
+        self.keeping.has_posted
+    }
+
+    /// Lets the kernel acknowledge the bytes whose notes have left.
+    pub(crate) fn follow_notes(&mut self, sessions: &mut Sessions) {
+        while let Some(id) = self.keeping.to_allow.pop() {
+            let Some(slot) = self.slot_of(id) else { continue };
+            let Endpoint { guard: Some(guard), socket, .. } = &mut self.endpoints[slot] else {
+                continue;
+            };
+            let session = &mut sessions[id];
+            let acknowledges = session.unsent_bytes() == 0;
+            if let Some(since) = self.network.allow(socket, guard.read_end, acknowledges) {
+                self.mind_withheld(session, id, since);
+            }
+        }
+    }
+
+    /// Makes a connection an ordinary one, if it's guarded.
+    pub(super) fn stop_keeping(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
+        let Endpoint { id, ref mut socket, ref mut guard, .. } = self.endpoints[slot];
+        let Some(guard) = guard.take() else { return };
+        let since = self.network.allow(socket, guard.read_end, true);
+        self.network.unguard(socket);
+        self.keeping.count -= 1;
+        engine.end_notes(id);
+        let session = &mut engine.sessions()[id];
+        session.end_notes(self.network.instant());
+        since.into_iter().for_each(|since| self.mind_withheld(session, id, since));
+    }
+
+    /// Closes a guarded connection unseen, since it may live on at an heir.
+    pub(super) fn abandon(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
+        let it = &mut self.endpoints[slot];
+        it.guard.take().expect("it is guarded");
+        it.flow = Flow::Abandoned;
+        self.network.abandon(&mut it.socket);
+        self.keeping.count -= 1;
+        self.close(engine, slot);
+    }
+
+    /// Says whether a reset must wait. A station that has gone to an heir seems out of reach from here.
+    pub(super) fn puts_off_reset(
+        &mut self,
+        engine: &Engine<impl Journal>,
+        now: Instant,
+        slot: usize,
+    ) -> bool {
+        let it = &mut self.endpoints[slot];
+        let puts_off =
+            it.guard.is_some() && !engine.knows_holders(now, self.ports[it.port].plan.controller);
+        if puts_off && std::mem::replace(&mut it.flow, Flow::Shut) != Flow::Shut {
+            self.keeping.to_reset.push((it.id, now + RETRY_GAP));
+        }
+        puts_off
+    }
+
+    /// Goes on with the resets that wait, and with the connections that may hold requests back.
+    pub(crate) fn look_after_kept(&mut self, engine: &mut Engine<impl Journal>) {
+        for (id, until) in std::mem::take(&mut self.keeping.to_reset) {
+            let Some(slot) = self.slot_of(id) else { continue };
+            if !self.puts_off_reset(engine, self.now, slot) {
+                self.reset(engine, self.now, slot);
+            } else if self.now >= until {
+                self.abandon(engine, slot);
+            } else {
+                self.keeping.to_reset.push((id, until));
+            }
+        }
+        if !self.keeping.unsettled.is_empty() {
+            self.settle(engine);
+        }
+    }
+
+    fn is_to_be_kept(&self, it: &Endpoint<N>, session: &Session) -> bool {
+        // One whose reset waits must stay unseen.
+        it.guard.is_some() && (it.flow == Flow::Shut || it.identity.is_none())
+            || it.identity.as_ref().is_some_and(|it| it.is_kept)
+                && it.flow == Flow::Open
+                && session.can_be_noted()
+                && !self.handovers.steps.contains_key(&it.port)
+    }
+
+    fn begin_keeping(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
+        let it = &self.endpoints[slot];
+        let (id, port) = (it.id, &self.ports[it.port]);
+        let epoch = it.guard.as_ref().map(|it| it.epoch).or(port.epoch);
+        let is_wanted = self.is_to_be_kept(it, &engine.peek_sessions()[id])
+            && engine.takes_notes(port.plan.controller);
+        let (Some(epoch), it) = (epoch.filter(|_| is_wanted), &mut self.endpoints[slot]) else {
+            return;
+        };
+        let at = it.socket.instant();
+        let Ok(state) = self.network.guard(&mut it.socket) else { return };
+        let (read_end, renew_at) = (state.sequences[0], at + RENEWAL_GAP);
+        let former = it.guard.replace(Guard { epoch, read_end, renew_at, is_listed: false });
+        self.keeping.count += usize::from(former.is_none());
+        let note = engine.sessions()[id].begin_notes(at, state);
+        engine.begin_notes(id, epoch, note);
+        self.keeping.to_allow.push(id);
+        self.list_for_note(slot);
+    }
+
+    /// A station's TCP keeps requests back until it has an acknowledgement, and they then look fresh. The
+    /// deadline has a margin for the wire, and any longer wait must count.
+    #[cold]
+    fn mind_withheld(&mut self, session: &mut Session, id: u64, since: Instant) {
+        let now = self.network.instant();
+        if now.since(since) > session.timing().wire_margin() {
+            session.freshness.doubt_since(now, since);
+            if self.keeping.unsettled.iter().all(|it| it.id != id) {
+                self.keeping.unsettled.push(Unsettled::new(id, now));
+            }
+        }
+    }
+}
