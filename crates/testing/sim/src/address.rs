@@ -301,9 +301,10 @@ impl World {
                 self.env.addresses.announced_at.insert(address, self.env.now);
                 let claimant = self.env.addresses.claims.get_mut(&(address, process));
                 for station in std::mem::take(&mut claimant.expect("it has a claim").stations) {
-                    if let Some(connection) = self.env.connection_from(station)
-                        && self.env.connections[connection].process != process
-                    {
+                    let Some(connection) = self.env.connection_from(station) else { continue };
+                    if self.env.connections[connection].kept.is_some() {
+                        self.env.tickle(node, connection);
+                    } else if self.env.connections[connection].process != process {
                         self.env.reset_station(connection);
                     }
                 }

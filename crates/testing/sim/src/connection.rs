@@ -14,13 +14,15 @@ use crate::NodeIndex;
 use crate::clock::{Time, ms};
 use crate::env::{Action, Env, trace};
 use crate::history::{self, Stop};
+use crate::kept::{Copied, Kept, Packet};
 use crate::process::{End, Input, SharedEnd};
+use crate::station::Ids;
 use crate::world::World;
 
 /// Linux's least retransmission timeout. It doubles with each try.
-const RETRANSMIT_AFTER: Duration = ms(200);
+pub(crate) const RETRANSMIT_AFTER: Duration = ms(200);
 /// Far below Linux's limit of two minutes, to keep runs short.
-const RETRANSMIT_AFTER_MAX: Duration = ms(3_200);
+pub(crate) const RETRANSMIT_AFTER_MAX: Duration = ms(3_200);
 /// How many connections may wait to be accepted on one port.
 const WAITING_MAX: usize = 1024;
 
@@ -29,7 +31,7 @@ pub(crate) struct Connection {
     pub(crate) station: usize,
     pub(crate) address: SocketAddr,
     pub(crate) process: usize,
-    node: NodeIndex,
+    pub(crate) node: NodeIndex,
     pub(crate) end: SharedEnd,
     /// The process that has handed it over, and its end there.
     former: Option<(usize, SharedEnd)>,
@@ -42,13 +44,15 @@ pub(crate) struct Connection {
     /// Whether the station still reads from it.
     pub(crate) is_read: bool,
     /// What the station's TCP has yet to deliver. Closing the connection doesn't discard it.
-    backlog: VecDeque<Segment>,
+    pub(crate) backlog: VecDeque<Segment>,
     /// How many segments the backlog's next flight carries.
     window: usize,
     /// Until then, a script has the station's segments lost.
     pub(crate) lost_until: Time,
     /// Whether the node's TCP waits to send its replies again.
     repeats_replies: bool,
+    /// If it may outlive its node, its TCP is this, and not the simpler one of this file.
+    pub(crate) kept: Option<Kept>,
 }
 
 /// What a station hands to its TCP.
@@ -70,11 +74,22 @@ pub(crate) enum StationTcp {
     /// A probe comes out of a stalled cable.
     Probe,
     KeepAlive,
+    /// A kept connection's segment reaches a node,
+    AtNode(NodeIndex, Packet),
+    /// or comes from one,
+    AtStation(NodeIndex, Packet),
+    /// or reaches one as a copy.
+    Copy(NodeIndex, Copied),
+    /// One of its timers may be due.
+    Wake,
 }
 
 impl Connection {
     /// Its end in a process, which may be a parked one.
     pub(crate) fn end_in(&self, process: usize) -> Option<&SharedEnd> {
+        if let Some(kept) = &self.kept {
+            return kept.end_in(process);
+        }
         let former = self.former.as_ref().filter(|it| it.0 == process).map(|it| &it.1);
         if process == self.process { Some(&self.end) } else { former }
     }
@@ -89,15 +104,18 @@ impl Connection {
         sent.sum()
     }
 
-    /// Whether the node's kernel is done with it.
+    /// Whether the node's kernel is done with it or, if it's kept, the station's.
     pub(crate) fn is_over(&self) -> bool {
         let end = self.end.borrow();
-        end.is_closed || end.is_broken
+        self.kept
+            .as_ref()
+            .map_or(end.is_closed || end.is_broken, |it| it.is_over() || !self.is_read)
     }
 
     /// Whether a request that the process has not read yet never will be.
     pub(crate) fn has_lost(&self, request: &history::Request) -> bool {
-        self.end.borrow().is_closed || request.arrived == Time::MAX && self.backlog.is_empty()
+        let is_drained = self.kept.as_ref().map_or(self.backlog.is_empty(), Kept::is_over);
+        self.end.borrow().is_closed || request.arrived == Time::MAX && is_drained
     }
 }
 
@@ -109,7 +127,9 @@ impl Env {
 
     /// Has the node's TCP send what the process has written, and its FIN or reset.
     pub(crate) fn send_to_station(&mut self, connection: usize) {
-        if !self.connections[connection].repeats_replies {
+        if self.connections[connection].kept.is_some() {
+            self.flush(connection);
+        } else if !self.connections[connection].repeats_replies {
             self.repeat_replies(connection, RETRANSMIT_AFTER);
         }
     }
@@ -149,7 +169,9 @@ impl Env {
     pub(crate) fn abort(&mut self, connection: usize) {
         let state = &mut self.connections[connection];
         state.backlog.clear();
-        if self.network.stations_reach(state.node, self.now) {
+        if state.kept.is_some() {
+            self.abort_kept(connection);
+        } else if self.network.stations_reach(state.node, self.now) {
             self.history.connections[connection].close_came_at.get_or_insert(self.now);
             self.break_end(connection);
         }
@@ -158,6 +180,10 @@ impl Env {
     /// Ends the connections of a process that has stopped. Only a kernel with power says so.
     pub(crate) fn end_connections(&mut self, process: usize, how: Stop) {
         for connection in 0..self.connections.len() {
+            if self.connections[connection].kept.is_some() {
+                self.close_ends(connection, process, Some(how));
+                continue;
+            }
             if self.connections[connection].process != process {
                 continue;
             }
@@ -307,17 +333,26 @@ impl World {
             window: 1,
             lost_until: Time::ZERO,
             repeats_replies: false,
+            kept: None,
         });
-        self.env.after(KEEPALIVE_INTERVAL, Action::StationTcp(connection, StationTcp::KeepAlive));
+        let is_floating = self.env.stations[station].floating_address().is_some();
+        if self.env.settings.keeps_connections && is_floating && ids != Ids::Rtu {
+            self.env.keep(connection, process);
+        } else {
+            let keep_alive = Action::StationTcp(connection, StationTcp::KeepAlive);
+            self.env.after(KEEPALIVE_INTERVAL, keep_alive);
+        }
         self.give(process, Input::Port(port));
         Some(connection)
     }
 
     /// Hands a segment to the station's TCP.
     pub(crate) fn enqueue(&mut self, connection: usize, segment: Segment) {
-        let backlog = &mut self.env.connections[connection].backlog;
+        let Connection { backlog, kept, .. } = &mut self.env.connections[connection];
         backlog.push_back(segment);
-        if backlog.len() == 1 {
+        if kept.is_some() {
+            self.env.flush(connection);
+        } else if backlog.len() == 1 {
             self.transmit(connection, RETRANSMIT_AFTER);
         }
     }
@@ -331,6 +366,12 @@ impl World {
             }
             StationTcp::Probe => self.env.probe_station(connection),
             StationTcp::KeepAlive => self.env.keep_alive(connection),
+            StationTcp::AtNode(node, packet) => self.take_at_node(connection, node, &packet),
+            StationTcp::AtStation(node, packet) => {
+                self.env.take_at_station(connection, node, &packet)
+            }
+            StationTcp::Copy(node, copy) => self.take_copy(connection, node, copy),
+            StationTcp::Wake => self.wake_kept(connection),
         }
     }
 

@@ -141,6 +141,13 @@ pub struct Connection {
     pub broken_at: Option<Time>,
     /// Each time that another node took it over with its floating address, and the node that had it.
     pub adoptions: Vec<(Time, NodeIndex)>,
+    /// The times of those at which a lost holder's heir rebuilt it from notes.
+    pub inheritances: Vec<Time>,
+    /// If it may outlive its node, when each request first left its station, or would have if no
+    /// filter had withheld an acknowledgement.
+    pub departures: Vec<Time>,
+    /// Whether such a connection has TCP timestamps.
+    pub has_timestamps: bool,
 }
 
 /// A reply that a station has read.
@@ -401,6 +408,9 @@ impl Connection {
             dropped_at: None,
             broken_at: None,
             adoptions: Vec::new(),
+            inheritances: Vec::new(),
+            departures: Vec::new(),
+            has_timestamps: false,
         }
     }
 }

@@ -80,25 +80,48 @@ pub fn lossy_seed(seed: u64, trace: bool) -> Result<History, Failure> {
 /// Like [`run_seed`], and in a third of the seeds with lost packets, but with all that bears on
 /// repeats. Its stations are slower and more patient, and stay for their retries after the faults.
 pub fn repeat_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, |plant| with_repeats(seed, plant))
+}
+
+fn with_repeats(seed: u64, plant: Settings) -> Settings {
+    let rng = &mut Rng::with_seed(!seed);
+    let load = Load {
+        gap: plant.load.gap.max(ms(8)) * pick(rng, &[2, 5]),
+        repeats: pick(rng, &[2, 6]),
+        resends: 0.9,
+        new_ids: pick(rng, &[0.0, 0.5]),
+        patience: between(rng, ms(110), ms(900)),
+        is_counting: rng.u8(..5) == 0,
+        outlasts_faults: true,
+        ..plant.load
+    };
+    Settings {
+        load,
+        repairs: rng.u8(..3) == 0,
+        tells_of_drops: rng.bool(),
+        repeat_window: pick(rng, &[None, None, None, Some(0), Some(300), Some(1_000)]).map(ms),
+        run_once: rng.bool(),
+        broadcasts: rng.u8(..4) == 0,
+        ..plant
+    }
+}
+
+/// Like [`run_seed`], [`lossy_seed`] or [`repeat_seed`], but with floating addresses whose
+/// connections outlive their nodes.
+pub fn keep_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, |plant| {
-        let rng = &mut Rng::with_seed(!seed);
-        let load = Load {
-            gap: plant.load.gap.max(ms(8)) * pick(rng, &[2, 5]),
-            repeats: pick(rng, &[2, 6]),
-            resends: 0.9,
-            new_ids: pick(rng, &[0.0, 0.5]),
-            patience: between(rng, ms(110), ms(900)),
-            is_counting: rng.u8(..5) == 0,
-            outlasts_faults: true,
-            ..plant.load
+        let plant = match seed % 4 {
+            0 => with_repeats(seed, plant),
+            kind => Settings { repairs: kind == 1, ..plant },
         };
+        // A station that gives up before an heir could answer shows little.
+        let patience = plant.load.patience.max(ms(seed / 4 % 2 * 500));
+        let load = Load { patience, outlasts_faults: true, ..plant.load };
         Settings {
+            floating_addresses: true,
+            keeps_connections: true,
+            probes_stations: true,
             load,
-            repairs: rng.u8(..3) == 0,
-            tells_of_drops: rng.bool(),
-            repeat_window: pick(rng, &[None, None, None, Some(0), Some(300), Some(1_000)]).map(ms),
-            run_once: rng.bool(),
-            broadcasts: rng.u8(..4) == 0,
             ..plant
         }
     })

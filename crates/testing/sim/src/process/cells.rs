@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qgate_cell::{Restored, Tenure};
 use qgate_chain::{Members, Topic};
-use qgate_config::{Controller, OnDrop, Plant, Protocol};
+use qgate_config::{Controller, OnDrop, OnFailover, Plant, Protocol};
 use qgate_shard::{Listener, PortPlan};
 
 use super::{Input, Shard, System};
@@ -64,7 +64,9 @@ impl System<'_> {
         let (settings, count) = (&self.env.settings, self.env.settings.controllers());
         let all_hosts = (!settings.probes_stations).then(|| "0.0.0.0/0".parse().expect("a subnet"));
         let (deadline, unprobed_hosts) = (settings.timing.deadline, Vec::from_iter(all_hosts));
-        let plant = Arc::new(Plant { deadline, unprobed_hosts, ..Plant::default() });
+        let on_failover =
+            if settings.keeps_connections { OnFailover::Keep } else { OnFailover::Reset };
+        let plant = Arc::new(Plant { deadline, unprobed_hosts, on_failover, ..Plant::default() });
         let plan = |port: usize| {
             let (number, is_floating) = (port % count, port >= count);
             let mut stations = self.env.stations.iter().filter(|it| it.controller == number);

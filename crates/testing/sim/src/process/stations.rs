@@ -24,6 +24,18 @@ impl System<'_> {
             self.host.idle_turns = 0;
             match call {
                 Call::Accept(connection) => self.host.unread.push_back(Input::Station(connection)),
+                Call::Adopt(end) if end.borrow().stream.is_some() => {
+                    self.env.add_end(self.caller.process, end, false);
+                }
+                Call::Inherit(end) => self.env.add_end(self.caller.process, end, true),
+                Call::Speak(connection) => self.env.flush(connection),
+                Call::Tickle(connection) => self.env.tickle(self.caller.node, connection),
+                Call::Inject(end, late) if end.borrow().stream.is_some() => {
+                    let (now, connection) = (self.env.now, end.borrow().connection);
+                    end.borrow_mut().take_stragglers(now, self.caller.clock.read(now), late);
+                    self.env.flush(connection);
+                    self.host.unread.push_back(Input::Station(connection));
+                }
                 Call::Adopt(end) => self.env.move_connection(self.caller.process, end),
                 Call::Inject(end, stragglers) => {
                     end.borrow_mut().inject(self.env.now, self.caller.clock, stragglers);
@@ -42,6 +54,9 @@ impl System<'_> {
                 Call::Close(connection) => {
                     trace!(self.env, "{} closes connection {connection}", self.caller.name);
                     self.env.history.connections[connection].dropped_at = Some(self.env.now);
+                    if self.env.connections[connection].kept.is_some() {
+                        self.env.close_ends(connection, self.caller.process, None);
+                    }
                     self.env.send_to_station(connection);
                 }
             }
@@ -50,7 +65,9 @@ impl System<'_> {
             let connection = self.host.kernel.borrow().ends[&entry.connection].borrow().connection;
             let (number, _) = self.env.connections[connection].requests[entry.number as usize];
             self.host.idle_turns = 0;
-            self.record_milestone(number, milestone);
+            if self.takes_over(number) {
+                self.record_milestone(number, milestone);
+            }
         }
     }
 
@@ -60,18 +77,37 @@ impl System<'_> {
         let is_due =
             |it: &mut (usize, _)| connection.is_none_or(|c| requests[it.0].connection() == c);
         for (number, reply) in Vec::from_iter(self.host.endings.extract_if(.., is_due)) {
-            self.record_reply(number, reply);
+            if self.takes_over(number) {
+                self.record_reply(number, reply);
+            }
         }
+    }
+
+    /// Whether the record of a request follows this process. Of those that have had it on a kept
+    /// connection, that is the latest. The station's own record has whatever any of them has sent.
+    fn takes_over(&mut self, number: usize) -> bool {
+        let (request, own) = (&mut self.env.history.requests[number], self.caller.process);
+        let Some(kept) = &self.env.connections[request.connection()].kept else { return true };
+        let rank =
+            |process| kept.ends.iter().rposition(|it| it.borrow().stream().process == process);
+        if request.taken && rank(own) < rank(request.process) {
+            return false;
+        }
+        if std::mem::replace(&mut request.process, own) != own {
+            request.replies.clear();
+        }
+        true
     }
 
     /// The kernel keeps only the timestamp of the newest bytes.
     fn note_read(&mut self, connection: usize, read: u64) {
         let state = &mut self.env.connections[connection];
-        let received_at = state.end.borrow().received_at;
+        let received_at =
+            state.end_in(self.caller.process).expect("it has read").borrow().received_at;
         while let Some(&(number, _)) = state.requests.get(state.read).filter(|it| it.1 <= read) {
             state.read += 1;
             let request = &mut self.env.history.requests[number];
-            request.stamp_lag = received_at - request.arrived;
+            request.stamp_lag = received_at.saturating_sub(request.arrived);
         }
     }
 

@@ -99,7 +99,7 @@ impl World {
             let is_in_use = state.ids != Ids::ByOrder
                 && open.awaited.iter().any(|&it| requests[it].ticket.transaction == transaction);
             let is_gone = match state.is_floating {
-                true => self.process(open.process).is_none(),
+                true => self.process(open.process).is_none() && open.kept.is_none(),
                 false => !self.takes_requests(open.process),
             };
             if is_in_use && !is_gone && id.is_none() && self.env.rng.bool() {

@@ -161,7 +161,8 @@ impl World {
             let likeness = (id.unwrap_or(state.next_id(&pdu)), pdu[0]);
             let process = self.env.connections[current].process;
             let is_running = self.takes_requests(process)
-                || state.is_floating && self.process(process).is_some();
+                || state.is_floating && self.process(process).is_some()
+                || self.env.connections[current].kept.is_some();
             let (open, requests) = (&mut self.env.connections[current], &self.env.history.requests);
             let is_alike = |it: usize| match state.ids {
                 Ids::ByOrder => false,

@@ -1,0 +1,81 @@
+//! Whether connections outlive their nodes, and at what price.
+
+use std::time::Duration;
+
+use super::{Evidence, Finding, ensure};
+use crate::clock::{Time, ms};
+use crate::fault::Fault;
+use crate::history::Connection;
+
+/// A fault that began this long before another's end may still have the cell in disorder.
+const AFTERMATH: Duration = ms(3_000);
+/// By then a holder has told its peers of a connection, and an heir has given up on one.
+const NOTED_WITHIN: Duration = ms(20);
+const JUDGED_WITHIN: Duration = ms(500);
+
+/// No write runs late to save a connection. Its deadline counts from when it would have reached a
+/// node, if that hadn't failed and no filter had kept it in its station.
+pub(super) fn kept_in_time(evidence: &Evidence<'_>) -> Finding {
+    let history = evidence.history;
+    for (number, request, got) in evidence.forwarded() {
+        let connection = &history.connections[request.connection()];
+        let Some(&left) = connection.departures.get(request.earlier as usize) else { continue };
+        let is_inherited = connection.inheritances.iter().any(|&at| left <= at && at <= got.sent);
+        if is_inherited {
+            evidence.count("an heir ran a write that was sent before the takeover", number);
+        }
+        // The holder can't know when such a write was sent, whether or not it then fails.
+        let has_delayed = |(fault, during): (Fault, &std::ops::Range<Time>)| match fault {
+            Fault::LoseStationPackets(_) | Fault::CutStations(_) => true,
+            Fault::Unplug(_) | Fault::StallCable(_) => {
+                !connection.inheritances.iter().any(|at| (during.start..=got.sent).contains(at))
+            }
+            _ => false,
+        };
+        let took = got.sent - left;
+        ensure!(
+            took <= history.deadline
+                || evidence.excuses(
+                    "deadline of a kept connection: the stations' network had delayed it",
+                    number,
+                    history
+                        .faults_in(left.saturating_sub(AFTERMATH)..request.arrived)
+                        .any(has_delayed)
+                ),
+            "request {number} ran {took:?} after it could leave its station"
+        );
+    }
+    Ok(())
+}
+
+/// A connection with ids and timestamps outlives a lone fault of its holder.
+pub(super) fn survival(evidence: &Evidence<'_>) -> Finding {
+    let history = evidence.history;
+    let firsts = history.requests.iter().enumerate().filter(|(_, it)| it.earlier == 0);
+    for (number, first) in firsts {
+        let connection = &history.connections[first.connection()];
+        let Connection { inheritances, broken_at, closed_at, ids, has_timestamps, .. } = connection;
+        let broken_at = broken_at.filter(|&at| closed_at.is_none_or(|it| at < it));
+        if let Some(&last) = inheritances.last() {
+            match broken_at.is_some_and(|at| at < last + JUDGED_WITHIN) {
+                true => evidence.count("an inherited connection was reset", number),
+                false => evidence.count("an inherited connection lived on", number),
+            }
+        }
+        let Some(at) = broken_at.filter(|_| *has_timestamps && !ids.are_reused()) else { continue };
+        let mut faults = history.faults_in(at.saturating_sub(AFTERMATH)..at);
+        let (Some((fault, during)), None) = (faults.next(), faults.next()) else { continue };
+        let is_loss = matches!(
+            fault,
+            Fault::Pause(..) | Fault::Kill(..) | Fault::PowerCut(..) | Fault::Unplug(_)
+        );
+        let was_served =
+            history.delivered_at(first).is_some_and(|it| it + NOTED_WITHIN < during.start);
+        ensure!(
+            !(is_loss && was_served && history.moves.is_empty() && !history.may_overload),
+            "connection {} broke at {at:?}, for {fault:?} alone",
+            first.connection()
+        );
+    }
+    Ok(())
+}
