@@ -237,7 +237,11 @@ const FAMILIES: [Family; 17] = [
 
 impl Nemesis {
     fn run(settings: Settings, mut rng: Rng) -> World {
-        let families = (0..rng.usize(2..=6)).map(|_| pick(&mut rng, &FAMILIES)).collect::<Vec<_>>();
+        let mut families = Vec::from_iter((0..rng.usize(2..=6)).map(|_| pick(&mut rng, &FAMILIES)));
+        if settings.keeps_connections {
+            families.truncate(rng.usize(..4));
+            families.extend([Self::lose_holder as Family; 2]);
+        }
         let mut nemesis =
             Self { world: World::new(settings, rng.u64(..)), rng, lost: None, has_formed: false };
         let Load { is_counting, outlasts_faults, patience, .. } = nemesis.world.env.settings.load;
@@ -260,6 +264,11 @@ impl Nemesis {
         if nemesis.rng.u8(..30) == 0 && nemesis.world.env.settings.load.gap > ms(2) {
             // Long enough for sealed records to leave memory, and for leaders to move back.
             (pace, length) = (pace * 3, length * 10);
+        }
+        if nemesis.world.env.settings.keeps_connections {
+            // The notes begin at a connection's first sweep, and again at an heir.
+            nemesis.world.run_for(ms(400));
+            (pace, length) = (pace.min(ms(200)) * 3, length.min(ms(500)) * 3);
         }
         if nemesis.world.env.settings.side_by_side {
             // Each leader's trial of a second connection takes several scans.
@@ -342,6 +351,30 @@ impl Nemesis {
     fn crash(&mut self, node: NodeIndex, span: Duration) {
         let moment = self.moment();
         self.one_of(&[Fault::Kill(node, moment), Fault::PowerCut(node, moment)], span);
+    }
+
+    /// Takes away the holder of a floating address for long enough that it has an heir.
+    fn lose_holder(&mut self, node: NodeIndex, _: Duration) {
+        let plc = self.rng.usize(..self.world.env.settings.controllers());
+        let (node, moment) = (self.world.floating_holder(plc).unwrap_or(node), self.moment());
+        let span = between(&mut self.rng, ms(30), ms(350));
+        let losses = [
+            Fault::Pause(node, moment),
+            Fault::Kill(node, moment),
+            Fault::PowerCut(node, moment),
+            Fault::Unplug(node),
+            Fault::StallCable(node),
+        ];
+        match self.rng.u8(..6) {
+            // Its stations still reach it.
+            0 => others(node)
+                .into_iter()
+                .for_each(|it| self.world.inject(Fault::CutLink(node, it), span)),
+            _ => self.one_of(&losses, span),
+        }
+        if self.rng.bool() {
+            self.world.run_for(span + ms(300));
+        }
     }
 
     fn blackout(&mut self, node: NodeIndex, span: Duration) {

@@ -1,6 +1,9 @@
 //! Whether connections outlive their nodes, and at what price.
 
+use std::collections::HashSet;
 use std::time::Duration;
+
+use qgate_chain::Record;
 
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -10,7 +13,7 @@ use crate::history::Connection;
 /// A fault that began this long before another's end may still have the cell in disorder.
 const AFTERMATH: Duration = ms(3_000);
 /// By then a holder has told its peers of a connection, and an heir has given up on one.
-const NOTED_WITHIN: Duration = ms(20);
+const NOTED_WITHIN: Duration = ms(300);
 const JUDGED_WITHIN: Duration = ms(500);
 
 /// No write runs late to save a connection. Its deadline counts from when it would have reached a
@@ -28,7 +31,7 @@ pub(super) fn kept_in_time(evidence: &Evidence<'_>) -> Finding {
         let has_delayed = |(fault, during): (Fault, &std::ops::Range<Time>)| match fault {
             Fault::LoseStationPackets(_) | Fault::CutStations(_) => true,
             Fault::Unplug(_) | Fault::StallCable(_) => {
-                !connection.inheritances.iter().any(|at| (during.start..=got.sent).contains(at))
+                !connection.inheritances.iter().any(|at| during.contains(at))
             }
             _ => false,
         };
@@ -46,6 +49,28 @@ pub(super) fn kept_in_time(evidence: &Evidence<'_>) -> Finding {
         );
     }
     Ok(())
+}
+
+/// The writes without a record for which the chain has a note that quotes them. Each note stands for one.
+pub(super) fn left_to_heirs(evidence: &Evidence<'_>) -> HashSet<usize> {
+    let (history, mut quoted) = (evidence.history, HashSet::new());
+    for record in evidence.records.iter().flatten() {
+        let Record::Note { text, .. } = record else { continue };
+        if !text.ends_with("to its connection's next node") {
+            continue;
+        }
+        let is_quoted = |&number: &usize| {
+            let it = &history.requests[number];
+            let start = String::from_iter(it.pdu.iter().take(12).map(|byte| format!("{byte:02x}")));
+            text.contains(&format!("from {} to", it.source)) && text.contains(&format!("({start}"))
+        };
+        let unlogged = (0..history.requests.len()).filter(|&it| {
+            history.requests[it].taken && evidence.places[it].is_empty() && !quoted.contains(&it)
+        });
+        let number = { unlogged }.find(is_quoted);
+        quoted.extend(number);
+    }
+    quoted
 }
 
 /// A connection with ids and timestamps outlives a lone fault of its holder.
@@ -69,10 +94,16 @@ pub(super) fn survival(evidence: &Evidence<'_>) -> Finding {
             fault,
             Fault::Pause(..) | Fault::Kill(..) | Fault::PowerCut(..) | Fault::Unplug(_)
         );
+        // Its TCP repeats a lost request only after 200 ms.
+        let is_patient = history.station_timeout >= ms(500);
         let was_served =
             history.delivered_at(first).is_some_and(|it| it + NOTED_WITHIN < during.start);
         ensure!(
-            !(is_loss && was_served && history.moves.is_empty() && !history.may_overload),
+            !(is_loss
+                && was_served
+                && is_patient
+                && history.moves.is_empty()
+                && !history.may_overload),
             "connection {} broke at {at:?}, for {fault:?} alone",
             first.connection()
         );

@@ -8,6 +8,7 @@ use qgate_cell::Reply;
 use qgate_chain::{DropReason, Hash, Outcome, Record, Topic, WriteRef};
 
 use super::evidence::Logged;
+use super::keeping::left_to_heirs;
 use super::{Evidence, Finding, ensure};
 use crate::NodeIndex;
 use crate::clock::Time;
@@ -278,9 +279,11 @@ fn spans_a_loss(
 }
 
 pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {
-    let requests = evidence.history.requests.iter().enumerate();
+    let (requests, quoted) =
+        (evidence.history.requests.iter().enumerate(), left_to_heirs(evidence));
     let unlogged: Vec<_> = requests
         .filter(|&(number, request)| request.is_write && evidence.places[number].is_empty())
+        .filter(|(number, _)| !quoted.contains(number))
         .collect();
     let count = |record: &Record<'_>| match *record {
         Record::Refused { count, .. } => count as usize,

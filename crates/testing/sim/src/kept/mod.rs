@@ -7,13 +7,13 @@
 mod node;
 mod station;
 
-use qgate_cell::StreamEnd;
+use qgate_cell::{Now, Stragglers, StreamEnd};
 use qgate_modbus::Frame;
 
 pub(crate) use self::node::{Beat, Stream};
 use self::station::StationEnd;
 use crate::clock::{Time, ms};
-use crate::connection::{Segment, StationTcp};
+use crate::connection::{Connection, Segment, StationTcp};
 use crate::env::{Action, Env, trace};
 use crate::history::Stop;
 use crate::process::{End, Input, SharedEnd};
@@ -197,6 +197,28 @@ impl Env {
         }
     }
 
+    /// Gives an end the bytes that its process has from another node.
+    pub(crate) fn inject(&mut self, shared: &SharedEnd, stamp: Now, late: Stragglers) {
+        let mut end = shared.borrow_mut();
+        end.take_stragglers(self.now, stamp, late);
+        let (connection, received) = (end.connection, end.received);
+        drop(end);
+        // These requests have moved only now.
+        let adoptions = &mut self.history.connections[connection].adoptions;
+        adoptions.extend(adoptions.last().map(|&(_, former)| (self.now, former)));
+        self.note_arrivals(connection, received);
+        self.flush(connection);
+    }
+
+    /// Records that a node's machine has the requests up to `end`, unless one has had them before.
+    fn note_arrivals(&mut self, connection: usize, end: u64) {
+        let Connection { kept, requests, .. } = &mut self.connections[connection];
+        let arrived = &mut kept.as_mut().expect("it goes by segments").arrived;
+        while let Some(&(request, _)) = requests.get(*arrived).filter(|it| it.1 <= end) {
+            (self.history.requests[request].arrived, *arrived) = (self.now, *arrived + 1);
+        }
+    }
+
     fn kept(&mut self, connection: usize) -> &mut Kept {
         self.connections[connection].kept.as_mut().expect("it goes by segments")
     }
@@ -275,7 +297,7 @@ impl World {
     /// Has a node's kernel take a station's segment.
     pub(crate) fn take_at_node(&mut self, connection: usize, node: NodeIndex, packet: &Packet) {
         let now = self.env.now;
-        if now < self.machines[node].off_until {
+        if now < self.machines[node].off_until && self.machines[node].process.is_none() {
             return;
         }
         self.env.show(connection, format_args!("to node {node}"), packet);
@@ -317,15 +339,9 @@ impl World {
         if !end.take(now, stamp, packet) {
             return;
         }
-        let (state, history) = (&mut self.env.connections[connection], &mut self.env.history);
-        let arrived = &mut state.kept.as_mut().expect("it goes by segments").arrived;
-        while let Some(&(request, _)) =
-            state.requests.get(*arrived).filter(|it| it.1 <= end.received)
-        {
-            (history.requests[request].arrived, *arrived) = (now, *arrived + 1);
-        }
+        self.env.note_arrivals(connection, end.received);
         if end.has_fin || packet.is_reset() {
-            history.connections[connection].close_came_at.get_or_insert(now);
+            self.env.history.connections[connection].close_came_at.get_or_insert(now);
         }
         drop(end);
         self.give(process, Input::Station(connection));
@@ -335,6 +351,9 @@ impl World {
     fn copy_to_peers(&mut self, end: &mut End, packet: &Packet) {
         let (now, node) = (self.env.now, end.stream().node);
         let Some(copy) = end.copy(now, packet) else { return };
+        if copy.date.is_some() {
+            self.env.note_arrivals(end.connection, copy.start as u64 + copy.bytes.len() as u64);
+        }
         for peer in others(node) {
             let transit = self.env.settings.links.latency / 2;
             let at = self.env.network.held_until(node, peer).max(now + transit);

@@ -233,7 +233,7 @@ impl End {
     }
 
     /// Takes bytes that the process has made into a segment.
-    pub(crate) fn take_stragglers(&mut self, now: Time, stamp: Now, late: Stragglers) {
+    pub(super) fn take_stragglers(&mut self, now: Time, stamp: Now, late: Stragglers) {
         let (start, acknowledged) =
             (place_of(late.origin.wrapping_add(late.offset)), self.stream().acknowledged);
         let packet = Packet { start, acknowledged, bytes: late.bytes, ..Packet::default() };
@@ -288,7 +288,9 @@ impl End {
         let is_urgent = self.has_fin || !ahead.is_empty();
         ahead.sort_by_key(|it| it.start);
         ahead.retain(|it| !self.append(it));
-        (self.received_at, self.stamp) = (now, stamp);
+        if !packet.bytes.is_empty() {
+            (self.received_at, self.stamp) = (now, stamp);
+        }
         let stream = self.stream_mut();
         (stream.ahead, stream.acknowledge_at) =
             (ahead, stream.acknowledge_at.min(now + stream.ack_delay));

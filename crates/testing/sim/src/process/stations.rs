@@ -31,10 +31,8 @@ impl System<'_> {
                 Call::Speak(connection) => self.env.flush(connection),
                 Call::Tickle(connection) => self.env.tickle(self.caller.node, connection),
                 Call::Inject(end, late) if end.borrow().stream.is_some() => {
-                    let (now, connection) = (self.env.now, end.borrow().connection);
-                    end.borrow_mut().take_stragglers(now, self.caller.clock.read(now), late);
-                    self.env.flush(connection);
-                    self.host.unread.push_back(Input::Station(connection));
+                    self.env.inject(&end, self.caller.clock.read(self.env.now), late);
+                    self.host.unread.push_back(Input::Station(end.borrow().connection));
                 }
                 Call::Adopt(end) => self.env.move_connection(self.caller.process, end),
                 Call::Inject(end, stragglers) => {
