@@ -157,6 +157,20 @@ impl<'a> Evidence<'a> {
         })
     }
 
+    /// Whether a slow device had neither acknowledged nor answered a write that had expired.
+    pub(super) fn follows_a_slow_write(&self, write: &Request) -> bool {
+        let history = self.history;
+        self.forwarded().any(|(_, other, got)| {
+            let known_at =
+                got.returned_at.unwrap_or(Time::MAX).min(got.arrived + history.ack_delay);
+            other.controller == write.controller
+                && !history.scan.is_zero()
+                && other.arrived + history.deadline < known_at
+                && got.sent < write.arrived + history.deadline
+                && write.arrived < known_at
+        })
+    }
+
     /// Each logged write that reached a controller, with its request.
     pub(super) fn forwarded(&self) -> impl Iterator<Item = (usize, &'a Request, &'a Delivery)> {
         self.writes.values().filter_map(|logged| {

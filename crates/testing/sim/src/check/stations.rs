@@ -122,9 +122,10 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     // No controller is busy before its cell has begun.
     let began = history.cells[history.cell_of(number)].committed_at(0).filter(|&it| it < at);
     let waited = at - poll.arrived.max(began.unwrap_or_default());
-    let served = history.deliveries.iter().filter(is_meanwhile);
-    let is_crowded_out =
-        waited > history.deadline && waited < (BUSY_GAP + history.scan) * served.count() as u32;
+    let served = history.deliveries.iter().filter(is_meanwhile).count() as u32;
+    // A slow scan may also be under way as the poll ends.
+    let busy_for = (BUSY_GAP + history.scan) * served + history.scan * u32::from(served > 0);
+    let is_crowded_out = waited > history.deadline && waited < busy_for;
     // A line without ids serves nobody while an earlier leader's reply may yet come, as at any start.
     let mut changes = evidence.changes_of_leader(history.cell_of(number)).chain([("", Time::ZERO)]);
     let takeover = history.timeout.max(history.transit_max) + 4 * history.timeout;
