@@ -198,12 +198,6 @@ fn why_it_should_run(
     Some(
         if has_overlapped
             || has_crossed && (again.logged.repeats.is_none() || !first.window().is_zero())
-            || !is_dropped
-                && evidence.excuses(
-                    "repeat: a fault kept it from its leader until its deadline",
-                    again.number,
-                    again.was_kept_from_its_leader(),
-                )
         {
             return None;
         } else if first.window().is_zero() {
@@ -213,6 +207,10 @@ fn why_it_should_run(
         {
             "whose window had passed"
         } else if first.logged.receipts.iter().any(|it| it.0 < index && settles(it)) {
+            let why = "repeat: a fault kept it from its leader until its deadline";
+            if evidence.excuses(why, again.number, again.was_kept_from_its_leader()) {
+                return None;
+            }
             "whose receipt was in the chain"
         } else if is_dropped && (first.logged.settled_at < Some(index) || is_calm && had_ended) {
             "which had been dropped"
