@@ -157,17 +157,18 @@ impl<'a> Evidence<'a> {
         })
     }
 
-    /// Whether a slow device had neither acknowledged nor answered a write that had expired.
+    /// Whether a slow device had yet to answer a write that had expired unacknowledged. Its node
+    /// looks for so late an acknowledgement only now and then.
     pub(super) fn follows_a_slow_write(&self, write: &Request) -> bool {
         let history = self.history;
         self.forwarded().any(|(_, other, got)| {
-            let known_at =
-                got.returned_at.unwrap_or(Time::MAX).min(got.arrived + history.ack_delay);
+            let answered_at = got.returned_at.unwrap_or(Time::MAX);
+            let expired = other.arrived + history.deadline * 4 / 5;
             other.controller == write.controller
                 && !history.scan.is_zero()
-                && other.arrived + history.deadline < known_at
+                && expired < answered_at.min(got.arrived + history.ack_delay)
                 && got.sent < write.arrived + history.deadline
-                && write.arrived < known_at
+                && write.arrived < answered_at
         })
     }
 

@@ -52,17 +52,12 @@ pub(super) fn stays_in_service(evidence: &Evidence<'_>) -> Finding {
         let needs_a_fault = match reason {
             DropReason::Held => {
                 let excuses = |why, applies| evidence.excuses(why, number, applies);
-                let mut changes = evidence.changes_of_leader(history.cell_of(number));
-                let lately = request.arrived.saturating_sub(history.deadline)..replied;
                 !(excuses(
                     "hold: it followed a broadcast (bug 1082)",
                     evidence.follows_a_broadcast(request),
                 ) || excuses(
-                    "hold: a slow device had yet to acknowledge an expired write",
+                    "hold: a slow device had yet to answer an expired write",
                     evidence.follows_a_slow_write(request),
-                ) || excuses(
-                    "hold: the lead was being handed over",
-                    changes.any(|it| lately.contains(&it.1)),
                 ))
             }
             DropReason::LeaderLost | DropReason::ControllerDown => true,
