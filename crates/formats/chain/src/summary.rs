@@ -10,12 +10,14 @@ use crate::assignments::{
     ADDRESSES_MAX, Assignments, Destination, Exemption, Holder, Layout, Members,
 };
 use crate::bypasses::{self, OpenBypass};
+use crate::drops::RecentDrops;
 use crate::facts::Facts;
 use crate::fields::{Origin, WallTime};
 use crate::gap::Gap;
 use crate::leaf::SaltPool;
 use crate::level;
 use crate::link::{Hash, WriteRef};
+use crate::outcome::Outcome;
 use crate::owed::{Owed, PutOff};
 use crate::passage::Passage;
 use crate::people::RevisionMark;
@@ -96,6 +98,8 @@ pub struct Summary {
     /// And these.
     #[serde(skip)]
     setpoints: Box<Setpoints>,
+    #[serde(skip)]
+    recent_drops: Box<RecentDrops>,
     /// The level that a note has raised the chain to, or 0. The stored format's number stands for it.
     #[serde(skip)]
     raised_to: u16,
@@ -342,7 +346,7 @@ impl Summary {
             put(facts, out);
         }
         if let Some(index) = &self.records_breaks_from {
-            put(&(index, &self.owed, &self.bypasses, &self.setpoints), out);
+            put(&(index, &self.owed, &self.bypasses, &self.setpoints, &self.recent_drops), out);
         }
         #[cfg(feature = "next-level")]
         if version >= crate::next_level::LEVEL {
@@ -380,10 +384,11 @@ impl Summary {
             (summary.facts, rest) = (Some(facts), after);
         }
         if version > 6 {
-            let ((index, owed, bypasses, setpoints), after) =
+            let ((index, owed, bypasses, setpoints, drops), after) =
                 postcard::take_from_bytes(rest).ok()?;
             (summary.records_breaks_from, summary.owed, rest) = (Some(index), owed, after);
-            (summary.bypasses, summary.setpoints) = (bypasses, setpoints);
+            (summary.bypasses, summary.setpoints, summary.recent_drops) =
+                (bypasses, setpoints, drops);
         }
         if version > 7 {
             summary.raised_to = version;
@@ -450,6 +455,11 @@ impl Summary {
     /// The write at `index`, if it has no outcome.
     pub fn open_at(&self, index: u64) -> Option<WriteRef> {
         Some(self.open[self.open.binary_search_by_key(&index, |it| it.index).ok()?])
+    }
+
+    /// The commands that may lately have got exception 10, from format 7 on.
+    pub fn recent_drops(&self) -> &RecentDrops {
+        &self.recent_drops
     }
 
     /// The functions that are refused since a unit has given exception 5.
@@ -521,6 +531,11 @@ impl Summary {
                 }
                 self.setpoints.settle(&mut in_setpoints, (index, self.len), &outcome);
                 self.settle(&mut in_open, index, outcome.is_final());
+                match outcome {
+                    Outcome::Dropped(reason) if reason.can_be_told() => self.note_drop(index),
+                    Outcome::InDoubt => self.note_drop(index),
+                    _ => {}
+                }
             }
             if let Some(standing) = &mut self.standing {
                 standing.unsettled.learn(statement);
@@ -531,6 +546,15 @@ impl Summary {
         self.close(in_open);
         if let Some(standing) = self.standing.as_mut().filter(|it| it.unsettled.is_cluttered()) {
             standing.unsettled.compact(|_, ()| false);
+        }
+    }
+
+    #[cold]
+    fn note_drop(&mut self, index: u64) {
+        if let Some(standing) = self.records_breaks_from.and(self.standing.as_ref())
+            && let Some(place) = standing.unsettled.place_of(index)
+        {
+            self.recent_drops.note(&standing.unsettled.attempts()[place].0);
         }
     }
 

@@ -38,6 +38,8 @@ pub struct Candidate {
     pub(crate) came: Instant,
     /// Its connection was opened no earlier than this.
     pub(crate) opened_at: Instant,
+    /// Nothing shows how long ago it was sent.
+    pub(crate) is_undated: bool,
     /// How long the network may have kept it unseen, if it's a datagram that may be a first try.
     kept_for: Option<Duration>,
 }
@@ -94,8 +96,11 @@ impl Candidate {
         let (attempt, (slot, policy)) = (Attempt::of(0, write)?, controller.unzip());
         let (host, policy) = (write.station.ip(), policy.unwrap_or_default());
         let opened_at = came - open_for;
-        let mut it = Self { attempt, host, slot, policy, came, opened_at, kept_for: None };
-        if write.session?.transport == Transport::Udp {
+        let is_datagram = write.session?.transport == Transport::Udp;
+        let is_undated = is_datagram || write.session?.undated;
+        let mut it =
+            Self { attempt, host, slot, policy, came, opened_at, is_undated, kept_for: None };
+        if is_datagram {
             // A datagram needs no connection, so any may be as old as ARP can make it.
             it.opened_at = came - DATAGRAM_AGE_MAX;
             // Without an id, one that equals a recent one is most likely a heartbeat.
@@ -122,9 +127,10 @@ impl Commands {
         cell: &impl Cell,
     ) -> Result<(), DropReason> {
         let Candidate { policy, came, .. } = *write;
-        if policy.tells_of_drops && self.may_be_withdrawn(write) {
-            return Err(DropReason::Duplicate);
-        } else if self.greedy.contains(&Some(write.host)) {
+        if policy.tells_of_drops {
+            self.check_not_withdrawn(write)?;
+        }
+        if self.greedy.contains(&Some(write.host)) {
             return Err(DropReason::Overload);
         }
         // Its retry may lie in history that this process has never read.

@@ -16,4 +16,5 @@ mod series;
 pub use ages::Ages;
 pub use index::{Commands, LoggedRecord};
 pub use judge::{Candidate, Cell, Policy, Verdict};
+pub use refusals::latest_instant;
 pub use series::{Command, RETRY_WINDOW, Series};

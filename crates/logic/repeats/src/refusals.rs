@@ -8,8 +8,8 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use qgate_chain::{Attempt, DropReason, Outcome};
-use qgate_types::Instant;
+use qgate_chain::{Attempt, DropReason, Outcome, RecentDrops, WallTime};
+use qgate_types::{Instant, Now};
 
 use crate::index::{Commands, ROOM_KEPT, Seen};
 use crate::judge::Candidate;
@@ -19,6 +19,8 @@ use crate::series::RETRY_WINDOW;
 const KEPT_MAX: Duration = Duration::from_secs(10);
 /// A try precedes its retry by far more, and relayed times are wrong by less.
 const LEAD_MIN: Duration = Duration::from_millis(10);
+/// It allows for wall clocks that differ by this much.
+const CLOCK_ERROR: Duration = Duration::from_secs(5);
 /// So many take a megabyte. A cell that runs more in a minute refuses in silence.
 const COMMANDS_MAX: usize = 50_000;
 /// Tidying looks at every command of the last minute.
@@ -45,6 +47,8 @@ pub(crate) struct Refusals {
     refused: HashMap<u64, Refusal, FixedState>,
     /// Commands that it knows nothing of may have run until then.
     gap_at: Option<Instant>,
+    /// The tries in the history that it has never read, and when it learnt of them.
+    unread: Option<(RecentDrops, Now)>,
     tidy_at: Instant,
 }
 
@@ -80,8 +84,9 @@ impl Commands {
         let is_last = self.open_tries(&command, write).next_back().is_none();
         let refusals = self.refusals.get_or_insert_default();
         let ran_at = refusals.runs.get(&write.command).copied().max(refusals.gap_at);
-        let is_true =
-            can_be_told(reason) && is_last && ran_at.is_none_or(|at| at + RETRY_WINDOW <= write.at);
+        let is_true = reason.can_be_told()
+            && is_last
+            && ran_at.is_none_or(|at| at + RETRY_WINDOW <= write.at);
         if is_true {
             refusals.note(write);
         }
@@ -94,26 +99,44 @@ impl Commands {
         refusals.gap_at = refusals.gap_at.max(Some(until));
     }
 
+    /// Takes what is known of history that this process will never read.
+    pub fn handle_unread(&mut self, now: Now, drops: &RecentDrops) {
+        self.handle_gap(now.instant);
+        self.refusals.get_or_insert_default().unread = Some((drops.clone(), now));
+    }
+
     /// Makes the newest attempt, which is `write`, this node's to refuse.
     pub(crate) fn open_own_try(&mut self, write: &Candidate) {
         self.refusals.get_or_insert_default();
         self.attempts.at_mut(self.remembered() - 1).1.open_try = OpenTry::of(write).map(Box::new);
     }
 
-    /// Whether a write may be an earlier try of a command that has been refused, and so must not run.
-    /// It isn't if it followed that refused try on one connection, or its own was opened later.
-    pub(crate) fn may_be_withdrawn(&self, candidate: &Candidate) -> bool {
+    /// Refuses a write that may be an earlier try of a command which has got the exception. It isn't
+    /// one if it followed that refused try on one connection, or its own was opened later.
+    pub(crate) fn check_not_withdrawn(&self, candidate: &Candidate) -> Result<(), DropReason> {
         let (Some(write), Some(refusals)) = (OpenTry::of(candidate), &self.refusals) else {
-            return false;
+            return Ok(());
         };
+        let may_precede = |at| candidate.opened_at + LEAD_MIN < at && write.at < at + KEPT_MAX;
         let foreign = self.open_tries(&candidate.attempt.command, write).filter(|it| !it.is_own);
         let open = foreign.take_while(|&it| refusals.may_be_refused(it));
         let open = open.filter(|it| it.connection != write.connection).map(|it| it.at);
         let refused = refusals.refused.get(&write.command);
         let refused = refused
             .map(|it| if it.connection == write.connection { it.elsewhere_at } else { it.at });
-        open.chain(refused)
-            .any(|at| candidate.opened_at + LEAD_MIN < at && write.at < at + KEPT_MAX)
+        if open.chain(refused).any(may_precede) {
+            return Err(DropReason::Duplicate);
+        }
+        // Those are dated so loosely that they would stop the new commands of a station which is
+        // proved to hold nothing back.
+        let Some((drops, now)) = refusals.unread.as_ref().filter(|_| candidate.is_undated) else {
+            return Ok(());
+        };
+        let mut times = drops.last_of(&candidate.attempt).into_iter().chain(drops.unlisted_at());
+        match times.any(|it| may_precede(latest_instant(it, *now))) {
+            true => Err(DropReason::Held),
+            false => Ok(()),
+        }
     }
 
     /// Forgets what is too old to matter to a write that is `age_max` old.
@@ -127,7 +150,8 @@ impl Commands {
                 refusals.end(now, *write, &Outcome::InDoubt);
             }
         }
-        let Refusals { runs, refused, tidy_at, .. } = &mut **refusals;
+        let Refusals { runs, refused, unread, tidy_at, .. } = &mut **refusals;
+        unread.take_if(|it| it.1.instant + KEPT_MAX + age_max <= now);
         runs.retain(|_, at| !is_old(*at));
         refused.retain(|_, last| now < last.at + KEPT_MAX + age_max);
         runs.shrink_to(ROOM_KEPT.max(2 * runs.len()));
@@ -152,6 +176,11 @@ impl Commands {
     }
 }
 
+/// The latest that it can have been when another node's wall clock showed `time`.
+pub fn latest_instant(time: WallTime, now: Now) -> Instant {
+    now.instant - now.wall.since(time).saturating_sub(CLOCK_ERROR)
+}
+
 impl OpenTry {
     fn new(attempt: &Attempt, slot: usize, at: Instant, is_own: bool) -> Self {
         let command = FixedState::default().hash_one((attempt.command, slot));
@@ -167,7 +196,7 @@ impl Refusals {
     fn end(&mut self, now: Instant, write: OpenTry, outcome: &Outcome<&[u8]>) {
         match outcome {
             Outcome::Forwarded { .. } => {}
-            Outcome::Dropped(reason) if !can_be_told(*reason) => {}
+            Outcome::Dropped(reason) if !reason.can_be_told() => {}
             _ if write.is_own || !self.may_be_refused(write) => {}
             _ => self.note(write),
         }
@@ -195,9 +224,4 @@ impl Refusals {
             (last.connection, last.at) = (connection, at);
         }
     }
-}
-
-fn can_be_told(reason: DropReason) -> bool {
-    use DropReason::{Denied, Duplicate, IdInUse, OutOfRange, Replayed};
-    !matches!(reason, Denied | Duplicate | IdInUse | OutOfRange | Replayed)
 }

@@ -69,6 +69,35 @@ fn try_that_a_cut_has_kept_does_not_run_after_its_retry_was_refused() {
     }
 }
 
+/// Restarts the leader once its history has all records, and waits until it leads again.
+fn restart_leader_after_sealing(world: &mut World) {
+    world.run_for(ms(300));
+    world.inject(Fault::Kill(A, Moment::Now), ms(50));
+    world.run_for(ms(300));
+    world.inject(Fault::Shutdown(B), ms(50));
+    assert!(world.run_until(ms(1_000), |it| it.leader(0) == Some(A)));
+}
+
+/// Bug 2700.
+#[test]
+fn nor_does_it_run_under_a_leader_that_has_never_read_the_refusal() {
+    let mut world = plant(Settings { probes_stations: false, seal_every: ms(20), ..telling() }, 0);
+    let poll = world.poll(C, 0).unwrap();
+    world.run_for(ms(20));
+    world.lose_next_segment(poll, ms(2_000));
+    let first = world.write(C, 0).unwrap();
+    let other = world.write(C, 0).unwrap();
+    world.run_for(ms(150));
+    world.stop_waiting(first);
+    world.connect_anew(first);
+    assert!(is_refused(&mut world, |it| it.retry(first)).1);
+    restart_leader_after_sealing(&mut world);
+    world.run_for(ms(3_000));
+    let history = passes(world);
+    assert_eq!(deliveries(&history, first), 0);
+    assert_eq!(deliveries(&history, other), 1, "another command runs as over a cable");
+}
+
 #[test]
 fn refused_command_runs_at_once_on_its_own_connection_or_a_new_one() {
     for connects_anew in [false, true] {

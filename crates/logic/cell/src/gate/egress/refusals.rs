@@ -1,17 +1,12 @@
 //! Shows every node's [`Commands`] the other leaders' writes that may get exception 10, so that it
 //! can give that exception when it leads.
 
-use std::time::Duration;
-
-use qgate_chain::{Attempt, Origin};
+use qgate_chain::{Attempt, AttemptState, Origin};
 use qgate_consensus::{Instant, Log, Now};
-use qgate_repeats::Commands;
+use qgate_repeats::{Commands, latest_instant};
 
 use super::{Controllers, Egress};
 use crate::config::DeviceId;
-
-/// It allows for wall clocks that differ by this much.
-const CLOCK_ERROR: Duration = Duration::from_secs(5);
 
 /// How far a node has followed its log for such writes.
 #[derive(Default)]
@@ -50,11 +45,21 @@ impl TryReader {
 
 impl Egress {
     /// Takes the writes among the first `len` records that aren't this node's to refuse.
-    pub(in crate::gate) fn follow_tries(&mut self, now: Now, log: &Log, len: u64) {
-        let (Now { instant: now, wall }, mut tries) = (now, Vec::new());
+    pub(in crate::gate) fn follow_tries(&mut self, clocks: Now, log: &Log, len: u64) {
+        let (now, mut tries) = (clocks.instant, Vec::new());
         let (reader, commands) = (&mut self.repeats.reader, &mut self.repeats.commands);
         if reader.len < log.base() {
-            commands.handle_gap(now);
+            commands.handle_unread(clocks, log.applied().recent_drops());
+            let unsettled = log.applied().unsettled().into_iter().flat_map(|it| it.attempts());
+            let open = unsettled.map(|it| it.0).filter(|it| it.state == AttemptState::Pending);
+            tries.extend(open.filter(|it| it.index < log.base()).filter_map(|attempt| {
+                let is_its = |&slot: &usize| {
+                    let config = &self.controllers[slot].config;
+                    config.repeats.tells_of_drops && attempt.is_for(&config.name)
+                };
+                let at = latest_instant(attempt.earliest, clocks);
+                Some((attempt, self.controllers.slots().find(is_its)?, at, log.expires_at(0)))
+            }));
             reader.len = log.base();
         }
         let first_len = *reader.first_len.get_or_insert(log.len());
@@ -71,7 +76,7 @@ impl Egress {
             if index < first_len {
                 // Its name may since have gone to another device, and only the wall clock dates it.
                 commands.handle_gap(now);
-                at = Some(now - wall.since(write.time).saturating_sub(CLOCK_ERROR));
+                at = Some(latest_instant(write.time, clocks));
             }
             let slot = self.controllers.slot_of_logged(index, write.controller);
             match slot.zip(Attempt::of(index, &write)) {

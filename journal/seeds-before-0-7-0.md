@@ -1,0 +1,55 @@
+# The seeds before release 0.7.0
+
+On commit e9c11fd5, 28 of the 330,000 seeds from 920000000 on had failed, and nobody had traced them. [An earlier run](seeds-after-the-move.md) had left its checkers as they were. At one failure in 5,000 seeds, a real one could hide among the rest.
+A model traced them all on that commit, and then ran fresh seeds on the newer ones.
+
+**Two were faults of the product.** One is a wrong answer, [bug 2700](bugs/2700-restarted-leader-forgets-exception-10.md), and one wastes memory, [bug 2701](bugs/2701-idle-connection-keeps-its-last-burst.md).
+
+## The method
+A change to a checker leaves a seed's course alone. So each verdict below was tried: with the change, that very seed passes all checkers, including those that its first failure had kept from judging it. The seeds of the earlier run still took their old courses, and were tried too.
+The numbers of 14 of the 28 were lost. They had failed `FlushedFirst`, `RightReplies` and `TrueOutcomes`. Fresh seeds gave more of the first two kinds, and the earlier run had all three, but that those 14 had the same causes is inferred.
+
+## What was wrong, and what changed
+
+| seeds | checker | what happened | change |
+| --- | --- | --- | --- |
+| `--lossy` 920269136 | `TrueRefusals` | A restarted leader ran a try that had been refused. | The product, bug 2700 |
+| `--lossy` 920038047, `--no-ids` 920203783, 920313592 | `BoundedMemory` | Idle connections kept their last bursts. The simulator's own list of milestones, of up to 330 kB, was also counted as the engine's. | The product, bug 2701. That list is freed before the engine is measured. |
+| `--repeats` 920020314, and again 920203783 | `BoundedMemory` | The engine was measured 5 s after a flood, while it still had to remember refusals and possible retries. Two seconds later the first had 0.5 MB in place of 2.8. | A run of over 5,000 requests rests for 13 s. The limit is the same. |
+| `--no-ids` 920272207 | `Accounted` | The operator gave up a step of a move, while the node went on leaving. The model then stopped it as in a crash, and lost the 40 writes that it had kept for its successors. | The model flushes whenever a node has drained in order to leave its cell, as a real one does. |
+| `--no-ids` 920055556 | `OneChain` | Two rolled-back machines were replaced and ran on, and the third was rolled back too. They began a second chain. | That is bug 1330, which the manual assumes away. The model loses no disk while two such machines run. |
+| `--lossy` 920043051, 920193205 and 930010135, `--scans` 920213798, `--no-ids` 910032102 | `TrueConfirmations` | A station gave up a write that had an id, and sent a new command with the same id and bytes. It got the first one's answer. | The promise says so. The excuse needs the same connection, 100 ms between the two, an id of the first one's own, and a run whose answer nothing else has taken. |
+| `--repeats` 910048108 | `TrueConfirmations` | The same for a poll, which got the newer read. | The same excuse |
+| 920159571 | `ConnectionOrder` | A poll passed a write of other registers 39 ms after that came. Its node had been paused for the 15 ms before, and counts a deadline from when it last saw the socket empty. | The checker counts from the start of such a pause. |
+| `--lossy` 920330622 | `NoStaleBacklog` | With 9,000 connections in half a second, a write ran that TCP had kept for 200 ms. It is logged as `undated`, as P2 allows. | Excused, if the record says so and the plant may be overloaded. |
+| `--lossy` 920257462 | `OnlyRepeatsHeldBack` | A retry lay for 130 ms between paused nodes, and was logged as `duplicate` behind its original's receipt. We infer that the pauses had made its leader date it before that original's end. | Excused, if no disk had it by its deadline, since it was then lost anyway. |
+| 910049662, which was not settled | `OnlyRepeatsHeldBack` | A node kept three connections unread for a handover. Their times are then as uncertain as that wait, so the newest seemed older than a drop on the oldest. The index of repeats is not at fault. | The checker takes the handover for the time of either request. |
+| `--repeats` 920246732 | `TrueBreaks` | One node was replaced, and another was unplugged for 3 s just afterwards. When that came back, the first had to recover, so only one was warm. | The checker also counts the faults that came just before a fault that was still in force. |
+| `--lossy` 910000149 and others | `FlushedFirst` | A probe used function 2. | Functions 1 to 4 are reads. |
+| `--repeats` 910003717, `--mixed` 910001615 | `TrueOutcomes` | A fault blurred a write's time in a handover. | The checker allows for that as it does on the way to the leader. |
+| 910026555, 930003000, `--healthy` 930018598 and others | `RightReplies` | A poll waited behind a write, and its station reset the connection. | Excused without a fault too, if the station stopped reading before that poll's timeout. |
+| `--slow` 910000715, 930017224 and 931017904 | `RightReplies` | A poll timed out at a device that was busy throughout. | The checker counts the requests that ran meanwhile, and one scan for the end. |
+| `--slow` 910002203 and 931073044 | `StaysInService` | A write was `held` behind one that had expired unacknowledged, which is that reason's very definition. In the second, the acknowledgement had come 55 ms before, and we infer that the line had yet to look for it. | Excused for slow scans, until the earlier write is answered. |
+| `--healthy` 931037137 | `StaysInService` | A healthy cell with a saturated controller handed its lead over, and 21 writes were `held`. | None. That is the open [bug 1392](bugs/1392-lead-moves-with-no-fault.md). |
+| `--slow` 930017303 and eight more | `Progress` | The run's last writes went one at a time, even to different controllers, so the test itself took up to 1 s of its 2.5. In the seed that was read, a hold took 0.9 s more, and the probes of two devices 0.5 s each. | The last writes go to all controllers at once. The limit is the same. This changes a seed's course. |
+
+The earlier entry blamed `scrap_replaced` for an `Accounted` failure. It was left alone: the checker already excuses a process that is switched off after its successor has started, and no seed has shown otherwise since.
+The second step of `--lossy` 501323 has not come up again either, and has no excuse.
+
+## Wrong guesses
+- The 40 lost writes looked just like [bug 2020](bugs/2020-move-discards-writes.md), and then like `scrap_replaced`. A table of unlogged and counted writes for each process showed that they were those of a node which had stopped by plan.
+- For `ConnectionOrder`, the record's `early_ms` should have given the deadline's start. It is 0 unless the error could mislead a search.
+- The excuse for a retry between paused nodes was first tried before the older rules. The census then showed it 800 times in 6,000 seeds, where one seed in 330,000 needs it.
+- `StaysInService` was about to excuse a hold during a planned handover. The expected failure of bug 1392 then passed, which showed that the excuse would have hidden a known bug.
+
+## The four rises in the census
+They were chance. These are five blocks of fresh seeds, all on one engine:
+
+| count | mode and seeds in a block | the blocks | the earlier rise, for as many seeds |
+| --- | --- | --- | --- |
+| Holds of bug 1082 | `--repeats`, 3,000 | 66, 165, 53, 145, 107 | 110 to 155 |
+| Polls that may have been one behind | `--no-ids`, 2,000 | 39, 36, 169, 88, 157 | 135 to 154 |
+| Double runs under the same id | `--repeats`, 3,000 | 378, 358, 345, 408, 378 | 383 to 448 |
+| Replies under an id that was reused in a cut | `--lossy`, 3,000 | 7, 5, 6, 5, 6 | 2 to 7 |
+
+The third is now at its former level. The fourth stays at the higher one, but the lower rests on four cases.
