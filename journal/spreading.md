@@ -53,6 +53,6 @@ On nodes of one core, the addresses were even again in all four runs. A flood th
 ## Left
 
 - A full node doesn't get its share back even from a fuller one, until the flood eases. We saw 13, 15 and 14 leads once.
-- While a node is down, nothing moves by choice, so leads and addresses can stay apart.
+- While a node is down, nothing moves by choice, except that [a lead follows its addresses](whole-cells.md).
 - `status` doesn't say that a node is on probation.
 - Bugs 438 and 439 come from a need and from the last node's fallback, which this rule doesn't touch.

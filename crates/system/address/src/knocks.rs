@@ -22,10 +22,14 @@ impl Knocks {
     }
 
     /// A station that has been trying in vain, given that none has had a connection for this long.
-    pub(crate) fn turned_away(&self, now: Instant, unused_for: Duration) -> Option<Ipv4Addr> {
+    pub(crate) fn turned_away(
+        &self,
+        now: Instant,
+        unused_for: impl FnOnce() -> Option<Duration>,
+    ) -> Option<Ipv4Addr> {
         let &(at, station) = self.0.get(1)?;
         let age = now.saturating_duration_since(at);
-        (age + SAMPLE_GAP < unused_for && age < MEMORY).then_some(station)
+        (age < MEMORY && age + SAMPLE_GAP < unused_for()?).then_some(station)
     }
 }
 
@@ -38,7 +42,7 @@ mod tests {
         let (start, station, mut knocks) = (Instant::now(), Ipv4Addr::LOCALHOST, Knocks::default());
         let at = |ms| start + Duration::from_millis(ms);
         let finds = |knocks: &Knocks, ms, unused_ms| {
-            knocks.turned_away(at(ms), Duration::from_millis(unused_ms)).is_some()
+            knocks.turned_away(at(ms), || Some(Duration::from_millis(unused_ms))).is_some()
         };
         [0, 100].into_iter().for_each(|ms| knocks.note(at(ms), station));
         assert!(!finds(&knocks, 2_000, 9_000));

@@ -198,8 +198,13 @@ impl Watch {
         self.board.states.lock().get(&address).cloned().unwrap_or_default()
     }
 
-    /// What is wrong if this node has listened on `address` for `unused_for` without a connection.
-    pub fn blockage(&self, address: IpAddr, unused_for: Duration) -> Option<Trouble> {
+    /// What is wrong if this node has listened on `address` without a connection for so long as
+    /// `unused_for` says. That is asked only if a station has lately tried twice.
+    pub fn blockage(
+        &self,
+        address: IpAddr,
+        unused_for: impl FnOnce() -> Option<Duration>,
+    ) -> Option<Trouble> {
         let knocks = self.board.knocks.lock();
         knocks.get(&address)?.turned_away(Instant::now(), unused_for).map(Trouble::Firewalled)
     }

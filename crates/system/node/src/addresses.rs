@@ -125,8 +125,9 @@ impl CellAddresses {
     ) -> Vec<AddressStatus> {
         let explain = |status: AddressStatus| {
             let trouble = self.watch.state(status.address).trouble.or_else(|| {
-                let controller = engine.controller(cell, status.controller.as_deref()?)?;
-                self.watch.blockage(status.address, stations.unused_for(controller)?)
+                self.watch.blockage(status.address, || {
+                    stations.unused_for(engine.controller(cell, status.controller.as_deref()?)?)
+                })
             });
             let awaits_cable = trouble == Some(qgate_address::Trouble::AwaitsCable);
             let trouble = trouble.map(|it| it.to_string()).or(status.trouble);

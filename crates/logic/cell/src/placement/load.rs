@@ -33,6 +33,10 @@ impl Load {
         self.was_reported |= load > 0;
     }
 
+    pub(crate) fn forget(&mut self) {
+        *self = Self { was_reported: self.was_reported, ..Self::default() };
+    }
+
     /// Takes this node's own load, and returns the last.
     pub(crate) fn handle_measured(&mut self, own: u32) -> u32 {
         let last = std::mem::replace(&mut self.own, own);

@@ -3,17 +3,24 @@
 //!
 //! A move never adds to the merit of the node that it leaves, so nothing can swing. A node that
 //! isn't ready gets nothing, but loses nothing either.
+//!
+//! A cell whose lead and addresses are apart relays all its requests. So the addresses, which may
+//! find no moment to move, go first, and the lead follows them as soon as it can.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use qgate_consensus::{Cable, Connectivity, Fitness, PeerIndex, RETRY_GAP};
+use qgate_types::TIMEOUT_MIN;
 
 use super::{NODES, Node, NodeIndex, OWN, Seat, Situation, Trust};
 
 /// Nodes measure at different moments, and need two measurements to agree on the load. So a node
 /// that is given the lead straight back keeps it for that long.
 const HANDOVER_GAP: Duration = RETRY_GAP.saturating_mul(2);
+
+/// A write that has waited for its address to move has no time for an election too.
+const FOLLOWING_GAP: Duration = TIMEOUT_MIN.checked_div(2).expect("not by zero");
 
 /// What speaks for a node, weightiest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,14 +48,25 @@ impl Situation {
         self.nodes().any(|it| it.health.keeps_stalling)
     }
 
+    /// Whether the cell has floating addresses, and `node` has them all.
+    pub(crate) fn holds_addresses(&self, node: NodeIndex) -> bool {
+        self.addresses_held[node] == self.addresses_held.iter().sum::<usize>().max(1)
+    }
+
     /// The follower that should lead, if no station would notice the change now.
     pub(crate) fn better_leader(&self) -> Option<PeerIndex> {
-        if self.has_long_write || self.has_slow_request || self.since_handover < HANDOVER_GAP {
+        if self.has_long_write
+            || self.has_slow_request
+            || self.since_handover < HANDOVER_GAP
+            || self.since_address_moved < FOLLOWING_GAP
+        {
             return None;
         }
         let merit = |node| {
-            let has_the_stations = self.load.has_the_stations(node);
-            Some(Merit { has_the_stations, ..self.merit(node, node == OWN)? })
+            let merit = self.merit(node, node == OWN)?;
+            let is_home =
+                merit.is_home && (self.addresses_held == [0; 3] || self.holds_addresses(node));
+            Some(Merit { has_the_stations: self.load.has_the_stations(node), is_home, ..merit })
         };
         let own = merit(OWN)?;
         let is_ready = |&(it, node): &(Merit, NodeIndex)| {
@@ -91,13 +109,18 @@ impl Situation {
         })
     }
 
-    /// Whether the cell is whole, and no need would take back what `node` is given.
+    /// Whether no need would take back what `node` is given. The cell must also have all its nodes,
+    /// unless the move gathers it. That saves work just when two nodes have too much.
     fn is_trusted(&self, node: NodeIndex, with: Trust) -> bool {
         let ours = &self.leader.health;
+        let connectivity = match self.addresses_held[node] > 0 {
+            true => ours.connectivity.min(Connectivity::Both),
+            false => Connectivity::Steady,
+        };
         self.nodes().all(|it| it.health.fitness != Fitness::Leaving)
             && self.node(node).is_some_and(|Node { health, trust, .. }| {
                 *trust >= with
-                    && health.connectivity == Connectivity::Steady
+                    && health.connectivity >= connectivity
                     && health.unreached.count() <= ours.unreached.count()
                     && (ours.lacks_source || !health.lacks_source)
             })

@@ -64,6 +64,8 @@ pub(crate) struct Situation {
     pub(crate) cut_off: ControllerSet,
     /// How long ago this node last handed the lead over.
     pub(crate) since_handover: Duration,
+    /// How long ago one of the floating addresses last moved.
+    pub(crate) since_address_moved: Duration,
 }
 
 #[derive(Clone, Copy)]

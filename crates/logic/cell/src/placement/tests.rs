@@ -47,6 +47,7 @@ fn cell([leader, first, second]: [u8; 3], [own, peers @ ..]: [u32; 3]) -> Situat
         has_just_failed: false,
         cut_off: ControllerSet::default(),
         since_handover: Duration::MAX,
+        since_address_moved: Duration::MAX,
     }
 }
 

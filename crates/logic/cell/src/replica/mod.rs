@@ -45,6 +45,8 @@ pub(crate) struct Replica {
     load: Load,
     /// When the load was last measured, and how many requests had arrived by then.
     measured: (Instant, u64),
+    /// How many floating addresses each node has, and since when.
+    addresses_held: ([usize; 3], Instant),
     /// The phase and leader when the node was last told of a change.
     announced: (Phase, Option<Option<PeerIndex>>),
     /// Nothing is under way but traffic, which can change neither a role nor a status.
@@ -94,6 +96,7 @@ impl Replica {
             is_listed: [false; 2],
             load: Load::default(),
             measured: (host.instant(), 0),
+            addresses_held: Default::default(),
             announced: (Phase::Recovering, None),
             is_steady: false,
             outcomes_logged_at: Instant::default(),
@@ -173,6 +176,7 @@ impl Replica {
         }
         let Gate { ingress, egress, addresses, .. } = &mut self.gate;
         addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
+        self.watch_addresses(host);
         let route = self.gate.route();
         let is_barred = self.may_be_released(host);
         self.gate.controllers_mut().choose_lines(host, &self.consensus, route, is_barred);

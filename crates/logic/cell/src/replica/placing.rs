@@ -40,6 +40,9 @@ impl Replica {
         } else if !self.has_stations() || situation.has_stalling_node() {
             // Each further stall costs more than moves in a crowd do.
             self.move_by_choice(host, &situation);
+        } else if situation.better_leader().is_some_and(|it| situation.holds_addresses(it)) {
+            // The cell has had its turn, when its addresses moved.
+            self.move_by_choice(host, &situation);
         } else if now >= host.may_move_at
             && let Some(gap) = self.move_by_choice(host, &situation)
         {
@@ -49,8 +52,7 @@ impl Replica {
 
     /// Whether any node is known to have had a request. Until then, nobody can notice a move.
     fn has_stations(&self) -> bool {
-        let counters = self.gate.counters();
-        self.load.was_reported || counters.writes + counters.polls > 0
+        self.load.was_reported || self.requests() > 0
     }
 
     /// Starts one move if any is due, and returns how long the next must wait.
@@ -107,9 +109,8 @@ impl Replica {
             let trust = if self.has_steady_link(host, peer) { node.trust } else { Trust::Nothing };
             gate.revisions.has_rules(consensus, peer).then_some(Node { trust, ..node })
         };
-        let (mut addresses_held, mut can_gather) = ([0; 3], [true; 3]);
+        let ((addresses_held, moved_at), mut can_gather) = (self.addresses_held, [true; 3]);
         for seat in gate.addresses.seats(host, consensus) {
-            addresses_held[seat.holder] += 1;
             can_gather = NODES.map(|node| can_gather[node] && seat.reach[node]);
         }
         Situation {
@@ -118,9 +119,7 @@ impl Replica {
             are_alive: PEERS.map(|peer| consensus.is_alive(host, peer)),
             load: self.load,
             addresses_held,
-            all_addresses_held: NODES.map(|node| {
-                host.addresses_held.get(name_of(host, consensus, node)).copied().unwrap_or(0)
-            }),
+            all_addresses_held: self.all_addresses_held(host),
             can_gather,
             leaving_for: self.leaving_since.map(|since| now.since(since)),
             has_just_failed: gate.controllers().has_just_failed(now),
@@ -139,7 +138,36 @@ impl Replica {
                 0 => Duration::MAX,
                 _ => now.since(self.handed_over_at),
             },
+            since_address_moved: now.since(moved_at),
         }
+    }
+
+    pub(super) fn watch_addresses(&mut self, host: &mut Host) {
+        let mut held = [0; 3];
+        self.gate.addresses.seats(host, &self.consensus).for_each(|seat| held[seat.holder] += 1);
+        let (now, before) = (host.instant(), self.addresses_held.0);
+        if held == before {
+            return;
+        }
+        self.addresses_held = (held, now);
+        // An address takes its requests along, so the loads from before its move would mislead.
+        self.measured = (now, self.requests());
+        self.load.forget();
+        // Another leader may have begun a node's trial.
+        let all = self.all_addresses_held(host);
+        if NODES.into_iter().any(|it| (before[it], held[it], all[it]) == (0, 1, 1)) {
+            host.may_move_at = host.may_move_at.max(now + TRIAL_GAP);
+        }
+    }
+
+    fn all_addresses_held(&self, host: &Host) -> [usize; 3] {
+        let held = |node| host.addresses_held.get(name_of(host, &self.consensus, node));
+        NODES.map(|node| held(node).copied().unwrap_or(0))
+    }
+
+    fn requests(&self) -> u64 {
+        let counters = self.gate.counters();
+        counters.writes + counters.polls
     }
 
     /// Every node watches all three, since any may lead next.
@@ -201,8 +229,7 @@ impl Replica {
     }
 
     pub(super) fn measure_load(&mut self, host: &mut Host) {
-        let counters = self.gate.counters();
-        let (now, requests) = (host.instant(), counters.writes + counters.polls);
+        let (now, requests) = (host.instant(), self.requests());
         let (then, earlier) = std::mem::replace(&mut self.measured, (now, requests));
         let rate = ((requests - earlier) as f64 / now.since(then).as_secs_f64()) as u32;
         // The rarest of stations must still show.

@@ -161,3 +161,40 @@ fn a_cell_whose_home_node_does_not_start_is_served_within_a_second() {
     assert_eq!(work(&world)[A], 0);
     passes(world);
 }
+
+/// How many cells have their lead and their addresses apart.
+fn split_cells(world: &World) -> usize {
+    let is_split = |&cell: &usize| {
+        let mut controllers = cell * CONTROLLERS_PER_CELL..(cell + 1) * CONTROLLERS_PER_CELL;
+        controllers.any(|it| world.floating_holder(it) != world.leader(cell))
+    };
+    (0..world.history().cells.len()).filter(is_split).count()
+}
+
+#[test]
+fn leads_follow_their_addresses_while_a_node_is_down() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = hall(settings(21), seed);
+        world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
+        world.run_for(ms(100));
+        let moved_at = world.now();
+        assert!(world.run_until(ms(2_000), |it| split_cells(it) == 0));
+        world.run_for(ms(100));
+        assert_eq!(lost_writes(world.history(), &(moved_at..world.now() - ms(50))), 0);
+        passes(world);
+    });
+}
+
+#[test]
+fn a_cell_that_goes_home_is_apart_only_for_a_moment() {
+    let mut world = hall(settings(9), 0);
+    world.inject(Fault::Shutdown(A), ms(500));
+    world.run_for(ms(5_000));
+    let mut split_time = ms(0);
+    for _ in 0..200 {
+        world.run_for(ms(20));
+        split_time += ms(20) * split_cells(&world) as u32;
+    }
+    // The first of the three waits for the node's trial.
+    assert!(is_even(&world) && split_time < ms(700 + 3 * 400), "{split_time:?}");
+}
