@@ -23,6 +23,8 @@ pub(crate) enum Op<Label> {
     Subtract(Register, Register),
     /// 64-bit arithmetic on a register and a constant.
     Alu(u8, Register, u32),
+    /// The same on two registers.
+    Combine(u8, Register, Register),
     /// Turns so many low bits from the network's order into the machine's, or back.
     Swap(Register, u32),
     /// Loads a 32-bit field of the kernel's `struct __sk_buff`.
@@ -72,6 +74,7 @@ pub(crate) fn assemble<Label: Copy + PartialEq>(ops: &[Op<Label>]) -> Vec<Instru
             Op::Copy(to, from) => (CLASS_ALU64 | MOVE | FROM_REGISTER, to, from, 0, 0),
             Op::Subtract(to, from) => (CLASS_ALU64 | SUBTRACT | FROM_REGISTER, to, from, 0, 0),
             Op::Alu(code, to, value) => (CLASS_ALU64 | code, to, R0, 0, value),
+            Op::Combine(code, to, from) => (CLASS_ALU64 | code | FROM_REGISTER, to, from, 0, 0),
             Op::Swap(it, bits) => (TO_BIG_ENDIAN, it, R0, 0, bits),
             Op::Field(to, offset) => (LOAD | WORD, to, R6, offset, 0),
             Op::SetField(offset, from) => (STORE | WORD, R6, from, offset, 0),
@@ -143,6 +146,7 @@ pub(crate) const MOVE: u8 = 0xb0;
 
 pub(crate) const ALWAYS: u8 = 0x00;
 pub(crate) const EQUAL: u8 = 0x10;
+pub(crate) const GREATER: u8 = 0x20;
 pub(crate) const ANY_BIT: u8 = 0x40;
 pub(crate) const NOT_EQUAL: u8 = 0x50;
 pub(crate) const LESS: u8 = 0xa0;

@@ -36,6 +36,12 @@ pub(crate) fn from_filter_clock(filter_ns: u64) -> u64 {
     raw_ns.saturating_sub(filter_now_ns().saturating_sub(filter_ns) * 4 / 3)
 }
 
+/// A reading of the filter's clock, and no more than what must then be added to get [`now_ns`].
+pub(crate) fn filter_offset() -> (u64, u64) {
+    let (raw_ns, filter_ns) = (read_ns(ClockId::MonotonicRaw), filter_now_ns());
+    (filter_ns, raw_ns.wrapping_sub(filter_ns))
+}
+
 pub(crate) fn filter_now_ns() -> u64 {
     read_ns(ClockId::Monotonic)
 }

@@ -84,9 +84,9 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    /// That of one node's kept connections. Its handle is never the fence's.
-    pub(crate) fn guard(owner: u32) -> Self {
-        Self { name: "qgate-guard", side: EGRESS, handle: owner | 1 << 31 }
+    /// The two of one node's kept connections. Their handle is never the fence's.
+    pub(crate) fn guards(owner: u32) -> [Self; 2] {
+        [INGRESS, EGRESS].map(|side| Self { name: "qgate-guard", side, handle: owner | 1 << 31 })
     }
 
     /// Puts `program` on `interface`, in place of any that this names.
@@ -165,10 +165,14 @@ impl Filter {
 
 /// The filters that any node has put on `interface`.
 fn ours(netlink: &Netlink, interface: u32) -> Result<Vec<Filter>, Error> {
-    let name = |listed: &TcMessage| {
-        [FENCE, Filter::guard(listed.header.handle.into())].into_iter().find(|it| it.is(listed))
-    };
-    Ok(filters(netlink, interface, EGRESS)?.iter().filter_map(name).collect())
+    let mut found = Vec::new();
+    for side in [INGRESS, EGRESS] {
+        for listed in filters(netlink, interface, side)? {
+            let all = Filter::guards(listed.header.handle.into()).into_iter().chain([FENCE]);
+            found.extend(all.filter(|it| it.side == side && it.is(&listed)));
+        }
+    }
+    Ok(found)
 }
 
 fn find(netlink: &Netlink) -> Result<Vec<(u32, Installed)>, Error> {

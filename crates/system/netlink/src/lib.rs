@@ -14,6 +14,7 @@ use netlink_packet_core::{
     Emitable, NLM_F_ACK, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
 };
 pub use netlink_packet_core::{NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE};
+use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage};
 pub use netlink_packet_route::{
     AddressFamily, IpProtocol, RouteNetlinkMessage as Message, address, link, route, rule, tc,
@@ -94,6 +95,33 @@ impl Netlink {
             }
         }
         Some(NextHop { interface: interface?, gateway })
+    }
+
+    /// The Ethernet addresses of a neighbour that the kernel knows on `interface`, and of that itself.
+    pub fn hardware_addresses(&self, interface: u32, neighbour: IpAddr) -> Option<[[u8; 6]; 2]> {
+        let mut query = NeighbourMessage::default();
+        (query.header.family, query.header.ifindex) = (family(neighbour), interface);
+        query.attributes.push(NeighbourAttribute::Destination(match neighbour {
+            IpAddr::V4(ip) => NeighbourAddress::Inet(ip),
+            IpAddr::V6(ip) => NeighbourAddress::Inet6(ip),
+        }));
+        let mut link = link::LinkMessage::default();
+        link.header.index = interface;
+        let ask = |query| self.request(query, 0).ok()?.pop();
+        let (Message::NewNeighbour(neighbour), Message::NewLink(link)) =
+            (ask(Message::GetNeighbour(query))?, ask(Message::GetLink(link))?)
+        else {
+            return None;
+        };
+        let theirs = neighbour.attributes.into_iter().find_map(|it| match it {
+            NeighbourAttribute::LinkLayerAddress(bytes) => bytes.try_into().ok(),
+            _ => None,
+        });
+        let own = link.attributes.into_iter().find_map(|it| match it {
+            link::LinkAttribute::Address(bytes) => bytes.try_into().ok(),
+            _ => None,
+        });
+        Some([theirs?, own?])
     }
 
     /// An interface's name, or its number if it has just vanished.

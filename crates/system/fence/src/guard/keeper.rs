@@ -1,8 +1,9 @@
-//! Keeps the filter on each interface that leads to a guarded connection's station.
+//! Keeps the filters on each interface that leads to a guarded connection's station, and the ways
+//! to the peers in their map.
 
 use std::collections::{BTreeMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::thread;
@@ -11,16 +12,25 @@ use std::time::Instant;
 use qgate_netlink::Netlink;
 use qgate_priority::channel::{Receiver, RecvTimeoutError};
 
-use super::table::Table;
-use super::{AFTERLIFE, program};
+use super::copies::ETHER_TYPE;
+use super::table::{Table, Way};
+use super::{AFTERLIFE, Peers, program};
 use crate::filter::{self, Filter};
 use crate::{Error, sys};
+
+pub(super) enum Order {
+    /// This station has a guarded connection.
+    Cover(Ipv4Addr),
+    Peers(Peers),
+}
 
 pub(super) struct Keeper {
     netlink: Netlink,
     table: Arc<Table>,
-    filter: Filter,
-    program: OwnedFd,
+    filters: [(Filter, OwnedFd); 2],
+    peers: Peers,
+    /// What the kernel's map has.
+    ways: BTreeMap<Ipv4Addr, [Way; 2]>,
     /// The interfaces that need the filter, and whether each has it.
     interfaces: BTreeMap<u32, bool>,
     /// The stations whose routes have been looked up since the last round.
@@ -29,30 +39,40 @@ pub(super) struct Keeper {
 
 impl Keeper {
     pub(super) fn new(owner: &[u8], table: Arc<Table>) -> Result<Self, Error> {
-        let program = sys::load_classifier(&program::egress(&table));
+        let load = |it: Vec<_>| {
+            sys::load_classifier(&it).map_err(Error::of("load the filters of kept connections"))
+        };
+        let programs = [load(program::ingress(&table))?, load(program::egress(&table))?];
         let mut hasher = DefaultHasher::new();
         owner.hash(&mut hasher);
+        let ([ingress, egress], [copier, guard]) =
+            (Filter::guards(hasher.finish() as u32), programs);
         Ok(Self {
             netlink: Netlink::open().map_err(Error::of("open a netlink socket"))?,
             table,
-            filter: Filter::guard(hasher.finish() as u32),
-            program: program.map_err(Error::of("load the filter of kept connections"))?,
+            filters: [(ingress, copier), (egress, guard)],
+            peers: Peers::new(),
+            ways: BTreeMap::new(),
             interfaces: BTreeMap::new(),
             recent: HashSet::new(),
         })
     }
 
-    pub(super) fn spawn(self, stations: Receiver<Ipv4Addr>) -> Result<(), Error> {
+    pub(super) fn spawn(self, orders: Receiver<Order>) -> Result<(), Error> {
         let thread = thread::Builder::new().name("guards".to_owned());
-        thread.spawn(move || self.run(&stations)).map(drop).map_err(Error::of("start a thread"))
+        thread.spawn(move || self.run(&orders)).map(drop).map_err(Error::of("start a thread"))
     }
 
-    fn run(mut self, stations: &Receiver<Ipv4Addr>) {
+    fn run(mut self, orders: &Receiver<Order>) {
         // An earlier process's filters have then served their time.
         let (mut round_at, mut has_leftovers) = (Instant::now() + AFTERLIFE, true);
         loop {
-            match stations.recv_timeout(round_at.saturating_duration_since(Instant::now())) {
-                Ok(station) => self.cover(station),
+            match orders.recv_timeout(round_at.saturating_duration_since(Instant::now())) {
+                Ok(Order::Cover(station)) => self.cover(station),
+                Ok(Order::Peers(peers)) => {
+                    self.peers = peers;
+                    self.find_ways();
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -65,8 +85,11 @@ impl Keeper {
             }
             self.recent.clear();
             self.table.sweep();
+            self.find_ways();
             for (interface, was_on) in self.interfaces.clone() {
-                if !(was_on && self.filter.is_on(&self.netlink, interface).unwrap_or(false)) {
+                let is_on =
+                    |(it, _): &(Filter, _)| it.is_on(&self.netlink, interface).unwrap_or(false);
+                if !(was_on && self.filters.iter().all(is_on)) {
                     self.attach(interface);
                 }
             }
@@ -78,12 +101,16 @@ impl Keeper {
             && let Some(hop) = self.netlink.next_hop(station.into(), 0)
             && !self.interfaces.contains_key(&hop.interface)
         {
+            self.find_ways();
             self.attach(hop.interface);
         }
     }
 
     fn attach(&mut self, interface: u32) {
-        let attached = self.filter.attach(&self.netlink, interface, &self.program);
+        let attached = self
+            .filters
+            .iter()
+            .try_for_each(|(it, program)| it.attach(&self.netlink, interface, program));
         let was_on = self.interfaces.insert(interface, attached.is_ok());
         if let (Err(error), None | Some(true)) = (attached, was_on) {
             let interface = self.netlink.name_of(interface);
@@ -91,12 +118,37 @@ impl Keeper {
         }
     }
 
+    fn find_ways(&mut self) {
+        let mut found = BTreeMap::new();
+        let mut way_to = |peer: Option<&IpAddr>| {
+            let find = |&peer| *found.entry(peer).or_insert_with(|| self.way_to(peer));
+            peer.and_then(find).unwrap_or_default()
+        };
+        let ways =
+            self.peers.iter().map(|(&own, peers)| (own, [0, 1].map(|it| way_to(peers.get(it)))));
+        let ways = BTreeMap::from_iter(ways);
+        for own in self.ways.keys().chain(ways.keys()) {
+            if self.ways.get(own) != ways.get(own) {
+                _ = sys::set_in_map(&self.table.ways, &own.octets(), ways.get(own));
+            }
+        }
+        self.ways = ways;
+    }
+
+    fn way_to(&self, peer: IpAddr) -> Option<Way> {
+        let interface = self.netlink.next_hop(peer, 0).filter(|it| it.gateway.is_none())?.interface;
+        let [to, from] = self.netlink.hardware_addresses(interface, peer)?;
+        let header = [&to[..], &from, &ETHER_TYPE.to_be_bytes(), &[0; 2]].concat();
+        Some(Way { interface, header: header.try_into().ok()? })
+    }
+
     fn remove_leftovers(&self) -> Result<(), Error> {
-        for interface in filter::hooked_interfaces(&self.netlink)? {
-            if !self.interfaces.contains_key(&interface)
-                && self.filter.is_on(&self.netlink, interface)?
-            {
-                self.filter.take_off(&self.netlink, interface)?;
+        let hooked = filter::hooked_interfaces(&self.netlink)?;
+        for &interface in hooked.iter().filter(|it| !self.interfaces.contains_key(it)) {
+            for (filter, _) in &self.filters {
+                if filter.is_on(&self.netlink, interface)? {
+                    filter.take_off(&self.netlink, interface)?;
+                }
             }
         }
         Ok(())

@@ -5,35 +5,52 @@
 //! or dead. So a filter on the interface drops a [`Guard`]ed connection's FINs and resets, and holds
 //! its acknowledgements to what the process has allowed.
 //!
-//! No promise rests on the filter. Where it's missing, the heir finds no proof, and resets.
+//! While the process isn't turning, a second filter sends the station's segments on to both peers.
+//! The heir then has them without waiting for the station's TCP to repeat them.
+//!
+//! No promise rests on the filters. Where they are missing, the heir finds no proof, and resets.
 
+mod copies;
 mod keeper;
 mod program;
 mod table;
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use qgate_priority::channel::{Sender, channel};
 
-use self::keeper::Keeper;
-use self::table::{Entry, Key, Table, key};
+pub use self::copies::Copied;
+use self::copies::Copies;
+use self::keeper::{Keeper, Order};
+use self::table::{BEATS, Entry, Key, Table, key};
 use crate::Error;
-use crate::clock::{filter_now_ns, from_filter_clock};
+use crate::clock::{filter_now_ns, filter_offset, from_filter_clock};
 
 /// For this long after a guarded socket has ended, the kernel sends nothing for its ends. A station
 /// that still sends here by then has no heir, and needs its reset.
 pub const AFTERLIFE: Duration = Duration::from_secs(1);
 
 /// A node's guarded connections. Its filters stay when it's dropped, and then do nothing more.
-#[derive(Clone)]
 pub struct Guards {
     table: Arc<Table>,
-    /// The stations whose interfaces need the filter.
-    to_keeper: Sender<Ipv4Addr>,
+    to_keeper: Sender<Order>,
+    pulses: AtomicU32,
+    /// It starts when the node first has peers.
+    copies: OnceLock<io::Result<Arc<Copies>>>,
+}
+
+/// The other nodes that may come to hold each of a node's floating addresses.
+pub type Peers = BTreeMap<Ipv4Addr, Vec<IpAddr>>;
+
+/// An event loop's means to show the filter that it's turning.
+pub struct Pulse {
+    table: Arc<Table>,
+    place: u32,
 }
 
 /// One connection's entry in the filter. Dropping it makes the connection an ordinary one.
@@ -53,7 +70,30 @@ impl Guards {
         let table = Arc::new(Table::new().map_err(Error::of("make the maps of kept connections"))?);
         let (to_keeper, stations) = channel();
         Keeper::new(owner, table.clone())?.spawn(stations)?;
-        Ok(Self { table, to_keeper })
+        Ok(Self { table, to_keeper, pulses: AtomicU32::new(0), copies: OnceLock::new() })
+    }
+
+    /// Makes one for an event loop.
+    pub fn pulse(&self) -> Pulse {
+        let place = self.pulses.fetch_add(1, Ordering::Relaxed);
+        assert!(place < BEATS, "a node has only a few event loops");
+        Pulse { table: self.table.clone(), place }
+    }
+
+    /// Has copies go to those of these peers that no router separates from this node, and takes theirs.
+    pub fn set_peers(&self, peers: Peers) {
+        if !peers.is_empty() {
+            let warn =
+                |error: &io::Error| tracing::warn!(%error, "can't receive the peers' copies");
+            self.copies.get_or_init(|| Copies::start().inspect_err(warn));
+        }
+        _ = self.to_keeper.send(Order::Peers(peers));
+    }
+
+    /// The peers' copies of a station's bytes from the number `from` on, as far as they have no gap.
+    pub fn copies(&self, own: SocketAddrV4, station: SocketAddrV4, from: u32) -> Vec<Copied> {
+        let copies = self.copies.get().and_then(|it| it.as_ref().ok());
+        copies.map(|it| Copies::from(it, key(own, station), from)).unwrap_or_default()
     }
 
     /// Guards a connection that may acknowledge the bytes before `allowed`. It doesn't block.
@@ -64,16 +104,28 @@ impl Guards {
         own: SocketAddrV4,
         station: SocketAddrV4,
         allowed: u32,
+        pulse: &Pulse,
     ) -> io::Result<Guard> {
         let key = key(own, station);
-        let place = self.table.add(key, allowed)?;
-        _ = self.to_keeper.send(*station.ip());
+        let place = self.table.add(key, allowed, pulse.place)?;
+        _ = self.to_keeper.send(Order::Cover(*station.ip()));
         Ok(Guard { table: self.table.clone(), key, place, is_abandoned: false })
     }
 
     /// Ends the afterlife of a connection that has come back to this node.
     pub fn forget(&self, own: SocketAddrV4, station: SocketAddrV4) {
         self.table.forget(key(own, station));
+    }
+}
+
+impl Pulse {
+    /// Notes that the loop is turning. Its connections' copies bear this `tag`, which says whose clock
+    /// has dated them.
+    pub fn beat(&self, tag: u32) {
+        let (beat, (at, offset)) = (self.table.beats.get(self.place), filter_offset());
+        beat.tag.store(tag, Ordering::Relaxed);
+        beat.offset.store(offset, Ordering::Relaxed);
+        beat.at.store(at, Ordering::Release);
     }
 }
 
@@ -85,6 +137,9 @@ impl Guard {
     pub fn allow(&self, end: u32) -> Option<u64> {
         let entry = self.entry();
         entry.allowed.store(end, Ordering::SeqCst);
+        if entry.seen.load(Ordering::Relaxed) == end {
+            entry.tells_repeats.store(1, Ordering::Relaxed);
+        }
         self.is_withholding()
             .then(|| from_filter_clock(entry.withheld_at.swap(0, Ordering::SeqCst)))
     }

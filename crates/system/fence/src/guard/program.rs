@@ -1,14 +1,19 @@
-//! The instructions of the filter on what leaves for a guarded connection.
+//! The instructions of the two filters on a guarded connection's segments.
 
 use std::mem::offset_of;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 
 use super::AFTERLIFE;
-use super::table::{Entry, Table};
+use super::copies::{DATE_SHIFT, FRAME_BYTES_MAX};
+use super::table::{Beat, Entry, Table, Way};
 use crate::assembler::Register::{R0, R1, R2, R3, R4, R5, R6, R7, R8, R9, R10};
 use crate::assembler::*;
 
 type Op = crate::assembler::Op<Label>;
+
+/// A loop that has begun no turn for this long may be paused. An idle one sleeps for longer, and its
+/// requests are copied for nothing.
+const STALL_NS: u32 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Label {
@@ -16,6 +21,9 @@ enum Label {
     Ended,
     Void,
     Reset,
+    Seen,
+    Dated,
+    Restore,
     Drop,
     Pass,
 }
@@ -68,7 +76,7 @@ pub(super) fn egress(table: &Table) -> Vec<Instruction> {
         Op::Jump(NOT_EQUAL, R0, 0, Label::Drop),
         Op::Store(WORD, (R10, TCP_ACKNOWLEDGEMENT), R9),
     ]);
-    ops.extend(store_bytes(in_frame(TCP_ACKNOWLEDGEMENT), TCP_ACKNOWLEDGEMENT, 4));
+    ops.extend(store_bytes(in_frame(TCP_ACKNOWLEDGEMENT), (R10, TCP_ACKNOWLEDGEMENT), 4));
     ops.extend([
         Op::Jump(NOT_EQUAL, R0, 0, Label::Drop),
         Op::Jump(ALWAYS, R0, 0, Label::Pass),
@@ -78,14 +86,115 @@ pub(super) fn egress(table: &Table) -> Vec<Instruction> {
         Op::Here(Label::Ended),
         Op::Store(DOUBLE_WORD, (R7, ENDED_AT), R0),
         Op::Jump(ANY_BIT, R8, SYN, Label::Pass),
+    ]);
+    ops.extend(verdicts());
+    assemble(&ops)
+}
+
+/// Sends a station's segment on to both peers, if its event loop isn't turning.
+pub(super) fn ingress(table: &Table) -> Vec<Instruction> {
+    let mut ops = Vec::from(load_headers());
+    ops.extend(data_length());
+    ops.extend([Op::Jump(SIGNED_AT_MOST, R0, 0, Label::Pass), Op::Copy(R8, R0)]);
+    for (size, from, to) in [(WORD, 4, 0), (WORD, 0, 4), (HALF_WORD, 10, 8), (HALF_WORD, 8, 10)] {
+        ops.extend([
+            Op::Load(size, R0, (R10, IP_ADDRESSES + from)),
+            Op::Store(size, (R10, KEY + to), R0),
+        ]);
+    }
+    ops.extend(find_entry(table, KEY));
+    ops.extend(note_segment());
+    ops.extend(look_up(table.beats.as_raw_fd(), (R7, BEAT)));
+    ops.extend([Op::Copy(R8, R0), Op::Call(KTIME_GET_NS)]);
+    ops.extend(date_copy());
+    // One segment that stands for several would be cut up by a header that is no longer IP's.
+    ops.extend([
+        Op::Field(R0, SKB_LEN),
+        Op::Jump(GREATER, R0, FRAME_BYTES_MAX as u32, Label::Pass),
+        Op::Field(R0, SKB_GSO_SIZE),
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Pass),
+    ]);
+    ops.extend(look_up(table.ways.as_raw_fd(), (R10, KEY)));
+    ops.push(Op::Copy(R7, R0));
+    ops.extend(store_bytes(in_frame(IP), (R10, COPY_IP), 12));
+    ops.push(Op::Jump(NOT_EQUAL, R0, 0, Label::Pass));
+    for way in [0, size_of::<Way>() as i16] {
+        ops.extend(store_bytes(0, (R7, way + offset_of!(Way, header) as i16), in_frame(IP)));
+        ops.extend([
+            Op::Jump(NOT_EQUAL, R0, 0, Label::Restore),
+            Op::Copy(R1, R6),
+            Op::Load(WORD, R2, (R7, way + offset_of!(Way, interface) as i16)),
+            Op::Alu(MOVE, R3, 0),
+            Op::Call(CLONE_REDIRECT),
+        ]);
+    }
+    ops.push(Op::Here(Label::Restore));
+    ops.extend(store_bytes(0, (R10, FRAME), in_frame(IP_ADDRESSES)));
+    ops.push(Op::Jump(EQUAL, R0, 0, Label::Pass));
+    ops.extend(verdicts());
+    assemble(&ops)
+}
+
+/// Takes note of r8 bytes in the entry at r7, and leaves in r9 whether they surely are no repeat.
+fn note_segment() -> [Op; 15] {
+    [
+        Op::Load(WORD, R1, (R10, TCP_SEQUENCE)),
+        Op::Swap(R1, 32),
+        Op::Combine(ADD, R8, R1),
+        Op::Load(WORD, R2, (R7, SEEN)),
+        Op::Alu(MOVE, R9, 0),
+        Op::Copy(R0, R8),
+        Op::Subtract(R0, R2),
+        Op::Jump32(SIGNED_AT_MOST, R0, 0, Label::Seen),
+        Op::Store(WORD, (R7, SEEN), R8),
+        // After a gap, the bytes before have been lost, and these may have been sent long ago too.
+        Op::Subtract(R1, R2),
+        Op::Jump32(NOT_EQUAL, R1, 0, Label::Seen),
+        Op::Load(WORD, R9, (R7, TELLS_REPEATS)),
+        Op::Here(Label::Seen),
+        Op::Load(HALF_WORD, R0, (R10, IP_LENGTH)),
+        Op::Store(HALF_WORD, (R10, COPY_IP + 2), R0),
+    ]
+}
+
+/// Passes the packet if the beat at r8 is recent at the time in r0. Otherwise it makes the start of
+/// the copy's header, with a date if r9 says so.
+fn date_copy() -> [Op; 21] {
+    [
+        Op::Load(DOUBLE_WORD, R2, (R8, offset_of!(Beat, at) as i16)),
+        Op::Copy(R1, R0),
+        Op::Subtract(R1, R2),
+        Op::Jump(SIGNED_LESS, R1, STALL_NS, Label::Pass),
+        // The filter's clock may have gained a quarter since.
+        Op::Alu(RIGHT_SHIFT, R1, 2),
+        Op::Subtract(R0, R1),
+        Op::Load(DOUBLE_WORD, R2, (R8, offset_of!(Beat, offset) as i16)),
+        Op::Combine(ADD, R0, R2),
+        Op::Alu(RIGHT_SHIFT, R0, DATE_SHIFT),
+        Op::Jump(NOT_EQUAL, R9, 0, Label::Dated),
+        Op::Alu(MOVE, R0, 0),
+        Op::Here(Label::Dated),
+        Op::Copy(R1, R0),
+        Op::Alu(RIGHT_SHIFT, R1, 32),
+        Op::Swap(R1, 16),
+        Op::Store(HALF_WORD, (R10, COPY_IP), R1),
+        Op::Swap(R0, 32),
+        Op::Store(WORD, (R10, COPY_IP + 4), R0),
+        Op::Load(WORD, R0, (R8, offset_of!(Beat, tag) as i16)),
+        Op::Swap(R0, 32),
+        Op::Store(WORD, (R10, COPY_IP + 8), R0),
+    ]
+}
+
+fn verdicts() -> [Op; 6] {
+    [
         Op::Here(Label::Drop),
         Op::Alu(MOVE, R0, TC_ACT_STOLEN),
         Op::Exit,
         Op::Here(Label::Pass),
         Op::Alu(MOVE, R0, TC_ACT_UNSPEC as u32),
         Op::Exit,
-    ]);
-    assemble(&ops)
+    ]
 }
 
 /// Copies the headers to the stack, and passes all but TCP over plain IPv4 over Ethernet.
@@ -114,18 +223,19 @@ fn load_headers() -> [Op; 19] {
 }
 
 /// Has r7 point to the entry whose key lies at `key` on the stack, or passes the packet.
-fn find_entry(table: &Table, key: i16) -> [Op; 10] {
+fn find_entry(table: &Table, key: i16) -> Vec<Op> {
+    let place = look_up(table.places.as_raw_fd(), (R10, key));
+    [&place[..], &look_up(table.entries.as_raw_fd(), (R0, 0)), &[Op::Copy(R7, R0)]].concat()
+}
+
+/// Has r0 point to the value of the key at this place, or passes the packet.
+fn look_up(map: RawFd, (base, offset): (Register, i16)) -> [Op; 5] {
     [
-        Op::Map(table.places.as_raw_fd()),
-        Op::Copy(R2, R10),
-        Op::Alu(ADD, R2, key as u32),
+        Op::Map(map),
+        Op::Copy(R2, base),
+        Op::Alu(ADD, R2, offset as u32),
         Op::Call(MAP_LOOKUP_ELEM),
         Op::Jump(EQUAL, R0, 0, Label::Pass),
-        Op::Map(table.entries.as_raw_fd()),
-        Op::Copy(R2, R0),
-        Op::Call(MAP_LOOKUP_ELEM),
-        Op::Jump(EQUAL, R0, 0, Label::Pass),
-        Op::Copy(R7, R0),
     ]
 }
 
@@ -152,12 +262,12 @@ fn data_length() -> [Op; 7] {
     ]
 }
 
-/// Writes so many bytes from the stack to this place in the packet.
-fn store_bytes(place: u32, from: i16, len: u32) -> [Op; 7] {
+/// Writes so many bytes to this place in the packet.
+fn store_bytes(place: u32, (base, from): (Register, i16), len: u32) -> [Op; 7] {
     [
         Op::Copy(R1, R6),
         Op::Alu(MOVE, R2, place),
-        Op::Copy(R3, R10),
+        Op::Copy(R3, base),
         Op::Alu(ADD, R3, from as u32),
         Op::Alu(MOVE, R4, len),
         Op::Alu(MOVE, R5, 0),
@@ -180,11 +290,19 @@ const IP_PROTOCOL: i16 = IP + 9;
 /// The ports follow, so an outgoing segment's key lies here.
 const IP_ADDRESSES: i16 = IP + 12;
 const TCP: i16 = -20;
+const TCP_SEQUENCE: i16 = TCP + 4;
 const TCP_ACKNOWLEDGEMENT: i16 = TCP + 8;
 const TCP_DATA_OFFSET: i16 = TCP + 12;
 const TCP_FLAGS: i16 = TCP + 13;
 const TCP_CHECKSUM: i16 = TCP + 16;
 
+/// An incoming segment's key, and the first 12 bytes of its copy's IP header.
+const KEY: i16 = -72;
+const COPY_IP: i16 = -88;
+
+const SEEN: i16 = offset_of!(Entry, seen) as i16;
+const BEAT: i16 = offset_of!(Entry, beat) as i16;
+const TELLS_REPEATS: i16 = offset_of!(Entry, tells_repeats) as i16;
 const ALLOWED: i16 = offset_of!(Entry, allowed) as i16;
 const WITHHELD_AT: i16 = offset_of!(Entry, withheld_at) as i16;
 const ENDED_AT: i16 = offset_of!(Entry, ended_at) as i16;
@@ -195,9 +313,13 @@ const FIN: u32 = 1;
 const SYN: u32 = 2;
 const RST: u32 = 4;
 
+const SKB_LEN: i16 = 0;
+const SKB_GSO_SIZE: i16 = 176;
+
 const MAP_LOOKUP_ELEM: u32 = 1;
 const SKB_STORE_BYTES: u32 = 9;
 const L4_CSUM_REPLACE: u32 = 11;
+const CLONE_REDIRECT: u32 = 13;
 const SKB_LOAD_BYTES: u32 = 26;
 /// Discards a packet, and tells TCP that it has left. A plain drop would count as congestion.
 const TC_ACT_STOLEN: u32 = 4;

@@ -1,4 +1,4 @@
-//! The guarded connections, in two maps that the process shares with its filters.
+//! The guarded connections, in the maps that the process shares with its filters.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -13,6 +13,9 @@ use crate::clock::filter_now_ns;
 use crate::sys::{self, Shared, SharedArray};
 
 const ENTRIES: u32 = 1 << 16;
+const ADDRESSES_MAX: u32 = 1 << 13;
+/// Far more than a node has event loops.
+pub(super) const BEATS: u32 = 128;
 
 /// A connection's addresses and ports, as they lie in a segment that leaves the node.
 pub(super) type Key = [u8; 12];
@@ -22,7 +25,13 @@ pub(super) type Key = [u8; 12];
 pub(super) struct Entry {
     /// The station gets no acknowledgement beyond this number.
     pub(super) allowed: AtomicU32,
-    /// When one was first dropped or lowered.
+    /// The number after the last byte that has come from the station.
+    pub(super) seen: AtomicU32,
+    /// The place of its event loop's [`Beat`].
+    pub(super) beat: AtomicU32,
+    /// Whether the filter has seen the last bytes that were read, and so can tell a repeat.
+    pub(super) tells_repeats: AtomicU32,
+    /// When an acknowledgement was first dropped or lowered.
     pub(super) withheld_at: AtomicU64,
     /// When its socket ended.
     pub(super) ended_at: AtomicU64,
@@ -32,10 +41,35 @@ pub(super) struct Entry {
 // SAFETY: it has only atomic integers.
 unsafe impl Shared for Entry {}
 
+/// When an event loop last began a turn.
+#[repr(C)]
+pub(super) struct Beat {
+    pub(super) at: AtomicU64,
+    /// What had to be added to that, to get the time on the node's clock.
+    pub(super) offset: AtomicU64,
+    pub(super) tag: AtomicU32,
+}
+
+#[expect(unsafe_code, reason = "the kernel reads this memory")]
+// SAFETY: it has only atomic integers.
+unsafe impl Shared for Beat {}
+
+/// How a copy gets to one peer. Without an interface, it doesn't.
+#[derive(Clone, Copy, Default, PartialEq)]
+#[repr(C)]
+pub(super) struct Way {
+    pub(super) interface: u32,
+    /// The frame's header, and two bytes of padding.
+    pub(super) header: [u8; 16],
+}
+
 pub(super) struct Table {
     /// Gives each key its place in `entries`.
     pub(super) places: OwnedFd,
     pub(super) entries: SharedArray<Entry>,
+    pub(super) beats: SharedArray<Beat>,
+    /// Gives each of the node's floating addresses the ways to its two peers.
+    pub(super) ways: OwnedFd,
     book: Mutex<Book>,
 }
 
@@ -63,11 +97,13 @@ pub(super) fn key(own: SocketAddrV4, station: SocketAddrV4) -> Key {
 impl Table {
     pub(super) fn new() -> io::Result<Self> {
         let places = sys::create_hash_map::<Key, u32>(ENTRIES)?;
-        Ok(Self { places, entries: SharedArray::new(ENTRIES)?, book: Mutex::default() })
+        let ways = sys::create_hash_map::<[u8; 4], [Way; 2]>(ADDRESSES_MAX)?;
+        let (entries, beats) = (SharedArray::new(ENTRIES)?, SharedArray::new(BEATS)?);
+        Ok(Self { places, entries, beats, ways, book: Mutex::default() })
     }
 
     /// Makes an entry, which replaces any that an earlier connection with these ends has left.
-    pub(super) fn add(&self, key: Key, allowed: u32) -> io::Result<u32> {
+    pub(super) fn add(&self, key: Key, allowed: u32, beat: u32) -> io::Result<u32> {
         let mut book = self.book.lock();
         let place = match book.free.pop_front() {
             Some(place) => place,
@@ -76,6 +112,9 @@ impl Table {
         };
         let entry = self.entries.get(place);
         entry.allowed.store(allowed, Ordering::SeqCst);
+        entry.seen.store(allowed.wrapping_sub(1), Ordering::SeqCst);
+        entry.beat.store(beat, Ordering::SeqCst);
+        entry.tells_repeats.store(0, Ordering::SeqCst);
         entry.withheld_at.store(0, Ordering::SeqCst);
         entry.ended_at.store(0, Ordering::SeqCst);
         sys::set_in_map(&self.places, &key, Some(&place))

@@ -5,15 +5,16 @@ mod tests;
 mod voice;
 
 use std::io;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::path::Path;
 use std::sync::{Once, OnceLock};
 use std::time::Duration;
 
 use qgate_address::Position;
 use qgate_cell::{Instant, SocketState};
+use qgate_config::{OnFailover, Plant};
 use qgate_device_io::tcp_info;
-use qgate_fence::{Guard, Guards};
+use qgate_fence::{Guard, Guards, Peers, Pulse};
 use socket2::SockRef;
 
 use self::voice::Voice;
@@ -22,11 +23,38 @@ use super::tcp::TcpSocket;
 /// The filter for this node's kept connections, or why it has none.
 pub(super) struct Filter(Result<Guards, qgate_fence::Error>);
 
+/// A station's bytes, after the incarnation that has dated them and that date.
+pub(super) type Copied = (Option<(u64, Instant)>, Vec<u8>);
+
 static FILTER: OnceLock<Filter> = OnceLock::new();
 
 /// Loads the filter that all loops share, for the node that has this data folder.
 pub(crate) fn start_filter(folder: &Path) {
     FILTER.get_or_init(|| Filter::start(folder));
+}
+
+/// Tells the filter which peers get copies, if they aren't the `known` ones.
+pub(crate) fn follow_peers(plant: &Plant, node: &str, known: &mut Peers) {
+    let mut stated =
+        plant.stations.iter().filter_map(|it| it.on_failover).chain([plant.on_failover]);
+    let keeps = stated.any(|it| it == OnFailover::Keep);
+    let ip_of = |name: &String| {
+        let peer = plant.node(name).filter(|_| name != node)?;
+        Some(qgate_names::known(&peer.address(peer.peer_port)).ok()?.ip().to_canonical())
+    };
+    let mut peers = Peers::new();
+    for cell in plant.cells_of(node).filter(|_| keeps) {
+        let others = Vec::from_iter(cell.nodes.iter().filter_map(ip_of));
+        for controller in &cell.controllers {
+            if let Some(IpAddr::V4(own)) = controller.floating_address.map(|it| it.to_canonical()) {
+                peers.insert(own, others.clone());
+            }
+        }
+    }
+    if let Some(Filter(Ok(guards))) = filter().filter(|_| peers != *known) {
+        guards.set_peers(peers.clone());
+        *known = peers;
+    }
 }
 
 pub(super) fn filter() -> Option<&'static Filter> {
@@ -43,6 +71,10 @@ impl Filter {
     fn start(folder: &Path) -> Self {
         let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
         Self(Guards::start(folder.as_os_str().as_encoded_bytes()))
+    }
+
+    pub(super) fn pulse(&self) -> Option<Pulse> {
+        self.0.as_ref().ok().map(Guards::pulse)
     }
 
     /// Lets a connection that comes back to this node speak again.
@@ -69,9 +101,14 @@ impl Filter {
 }
 
 impl TcpSocket {
-    pub(super) fn guard(&mut self, filter: &Filter) -> io::Result<SocketState> {
+    pub(super) fn guard(
+        &mut self,
+        filter: &Filter,
+        pulse: Option<&Pulse>,
+    ) -> io::Result<SocketState> {
         let (guards, own) = (filter.guards()?, self.stream.local_addr()?);
         let ends = ends(own, self.stream.peer_addr()?)?;
+        let pulse = pulse.expect("each loop has one if the filter is loaded");
         let described = qgate_address::park(&self.stream, &tcp_info(&self.stream));
         let socket = SockRef::from(&self.stream);
         socket.set_keepalive(true)?;
@@ -79,7 +116,7 @@ impl TcpSocket {
         qgate_address::unpark(&self.stream)?;
         let guard = match self.kept.as_mut().and_then(|it| it.guard.take()) {
             Some(guard) => guard,
-            None => guards.guard(ends[0], ends[1], state.sequences[0])?,
+            None => guards.guard(ends[0], ends[1], state.sequences[0], pulse)?,
         };
         socket.set_linger(Some(Duration::ZERO))?;
         self.kept = Some(Box::new(Kept { voice: Voice::new(own, &state), guard: Some(guard) }));
@@ -128,6 +165,13 @@ impl TcpSocket {
             None => voice.repeat(&self.stream, state),
             Some(range) => voice.ask_for(&self.stream, range),
         };
+    }
+
+    pub(super) fn overheard(&self, filter: &Filter, from: u32) -> Vec<Copied> {
+        let ends = self.stream.local_addr().and_then(|own| ends(own, self.stream.peer_addr()?));
+        let (Ok(guards), Ok([own, station])) = (&filter.0, ends) else { return Vec::new() };
+        let copies = guards.copies(own, station, from).into_iter();
+        copies.map(|it| (it.date.map(|(tag, at)| (tag.into(), Instant(at))), it.bytes)).collect()
     }
 
     pub(super) fn disown(mut self, station: SocketAddr) {

@@ -24,7 +24,7 @@ pub(crate) use qgate_shard::Room;
 use qgate_station::backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-pub(crate) use self::keeping::start_filter;
+pub(crate) use self::keeping::{follow_peers, start_filter};
 pub(crate) use self::port::StationPort;
 use self::socket::StationSocket;
 use self::tcp::TcpSocket;
@@ -40,12 +40,13 @@ pub(crate) type Stations = qgate_shard::Stations<StationSockets>;
 /// The node's side of [`Network`], on an event loop's `epoll`.
 pub(crate) struct StationSockets {
     registry: Registry,
+    pulse: Option<qgate_fence::Pulse>,
     accepts: usize,
 }
 
 impl StationSockets {
     pub(crate) fn new(registry: Registry) -> Self {
-        Self { registry, accepts: 0 }
+        Self { registry, pulse: keeping::filter().and_then(keeping::Filter::pulse), accepts: 0 }
     }
 }
 
@@ -190,7 +191,7 @@ impl Network for StationSockets {
     fn guard(&mut self, socket: &mut StationSocket) -> io::Result<SocketState> {
         let (socket, filter) =
             socket.plain().zip(keeping::filter()).ok_or(io::ErrorKind::Unsupported)?;
-        socket.guard(filter)
+        socket.guard(filter, self.pulse.as_ref())
     }
 
     fn allow(
@@ -223,6 +224,17 @@ impl Network for StationSockets {
         missing: Option<[u32; 2]>,
     ) {
         socket.plain().into_iter().for_each(|it| it.remind(state, missing));
+    }
+
+    fn beat(&mut self, incarnation: u64) {
+        self.pulse.iter().for_each(|it| it.beat(incarnation as u32));
+    }
+
+    fn overheard(&mut self, socket: &StationSocket, from: u32) -> Vec<keeping::Copied> {
+        match (socket, keeping::filter()) {
+            (StationSocket::Tcp(it), Some(filter)) => it.overheard(filter, from),
+            _ => Vec::new(),
+        }
     }
 
     fn disown(&mut self, socket: StationSocket, station: SocketAddr) {

@@ -207,6 +207,7 @@ impl Supervisor {
 
     /// Serves until it's told to stop, and then hands over the cells and closes the data folder.
     pub(crate) fn obey(mut self, orders: &Receiver<Order>) -> Result<(), Error> {
+        let mut peers = qgate_fence::Peers::new();
         loop {
             self.births.wake();
             self.passing.watch_leases();
@@ -218,6 +219,7 @@ impl Supervisor {
             upgrades::follow_chains(&self);
             let setup = self.setup();
             qgate_device_io::follow_names(&self.surroundings.fence, &setup.plant, &setup.name);
+            crate::stations::follow_peers(&setup.plant, &setup.name, &mut peers);
             match orders.recv_timeout(STEP_CHECK_GAP) {
                 Ok(Order::Reload) => {
                     let error = changes::reload(&mut self).err().map(|error| error.to_string());

@@ -351,7 +351,9 @@ impl World {
     fn copy_to_peers(&mut self, end: &mut End, packet: &Packet) {
         let (now, node) = (self.env.now, end.stream().node);
         let Some(copy) = end.copy(now, packet) else { return };
-        if copy.date.is_some() {
+        let Connection { kept, requests, .. } = &self.env.connections[end.connection];
+        let whole = kept.as_ref().and_then(|it| requests[..it.arrived].last()).map_or(0, |it| it.1);
+        if copy.date.is_some() && copy.start as u64 <= whole {
             self.env.note_arrivals(end.connection, copy.start as u64 + copy.bytes.len() as u64);
         }
         for peer in others(node) {

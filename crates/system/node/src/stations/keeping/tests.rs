@@ -18,8 +18,9 @@ const REQUEST: [u8; 12] = [7; 12];
 struct Rig {
     node: Host,
     filter: Filter,
+    pulse: Pulse,
     station: TcpStream,
-    _far: Host,
+    far: Host,
 }
 
 /// The calling thread moves to the node. `options` are the station's values of `tcp_timestamps` and `tcp_sack`.
@@ -33,9 +34,10 @@ fn guarded([timestamps, sack]: [u8; 2]) -> (Rig, TcpSocket, SocketState) {
     station.set_read_timeout(Some(PATIENCE)).unwrap();
     let filter = Filter::start(Path::new("/data"));
     let mut socket = wrap(listener.accept().unwrap().0).unwrap();
-    let state = socket.guard(&filter).unwrap();
+    let pulse = filter.guards().unwrap().pulse();
+    let state = socket.guard(&filter, Some(&pulse)).unwrap();
     until("the filter is on", || has_filter(&node));
-    (Rig { node, filter, station, _far: far }, socket, state)
+    (Rig { node, filter, pulse, station, far }, socket, state)
 }
 
 fn has_filter(node: &Host) -> bool {
@@ -238,7 +240,7 @@ fn unspecified() -> socket2::SockAddr {
 #[ignore = "needs root, ip and nft"]
 fn the_filter_outlives_its_process_until_the_next_one_or_an_operator_removes_it() {
     for is_restarted in [true, false] {
-        let (Rig { node, filter, _far, .. }, socket, _) = guarded([1, 1]);
+        let (Rig { node, filter, far: _far, .. }, socket, _) = guarded([1, 1]);
         drop((filter, socket));
         assert!(has_filter(&node));
         let _next = is_restarted.then(|| Filter::start(Path::new("/data")));
@@ -247,4 +249,65 @@ fn the_filter_outlives_its_process_until_the_next_one_or_an_operator_removes_it(
         }
         until("it is gone", || !node.sh("tc qdisc show dev wire").contains("clsact"));
     }
+}
+
+/// The station's machine stands in for a peer.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_peer_gets_dated_copies_while_the_loop_is_not_turning_and_after_its_death() {
+    let (mut rig, mut socket, state) = guarded([1, 1]);
+    let [own, station] = ends(rig.station.peer_addr().unwrap(), state.station).unwrap();
+    let peers = Peers::from([(*own.ip(), vec![state.station.ip()])]);
+    let peer = rig.far.run(|| {
+        let guards = Guards::start(b"peer").unwrap();
+        guards.set_peers(peers.clone());
+        guards
+    });
+    rig.filter.guards().unwrap().set_peers(peers);
+    let mut asked = 0;
+    until("copies come", || {
+        rig.ask(&mut socket);
+        asked += 1;
+        socket.allow(after(&state, asked), true);
+        !peer.copies(own, station, after(&state, asked - 1)).is_empty()
+    });
+
+    for is_dead in [false, true] {
+        let before = clock::instant();
+        rig.pulse.beat(77);
+        sleep(Duration::from_millis(2));
+        if is_dead {
+            socket.abandon();
+        }
+        rig.station.write_all(&REQUEST).unwrap();
+        let copies = || peer.copies(own, station, after(&state, asked).wrapping_add(2));
+        until("the copy has come", || !copies().is_empty());
+        let [qgate_fence::Copied { date: Some((77, at)), bytes }] = &copies()[..] else {
+            panic!("{:?}", copies());
+        };
+        assert!(before.0 <= *at && *at <= clock::instant().0 && *bytes == REQUEST[2..]);
+        take(&mut socket, if is_dead { 0 } else { REQUEST.len() });
+        asked += 1;
+    }
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_copy_has_no_date_if_the_filter_may_have_missed_its_first_coming() {
+    let (mut rig, mut socket, state) = guarded([1, 1]);
+    let [own, station] = ends(rig.station.peer_addr().unwrap(), state.station).unwrap();
+    let peers = Peers::from([(*own.ip(), vec![state.station.ip()])]);
+    rig.ask(&mut socket);
+    socket.allow(after(&state, 1), true);
+    // The node has this request, and nobody gets a copy. Its station repeats it.
+    rig.ask(&mut socket);
+    let peer = rig.far.run(|| {
+        let guards = Guards::start(b"peer").unwrap();
+        guards.set_peers(peers.clone());
+        guards
+    });
+    rig.filter.guards().unwrap().set_peers(peers);
+    let copies = || peer.copies(own, station, after(&state, 1));
+    until("the repeat has been copied", || !copies().is_empty());
+    assert_eq!(copies(), [qgate_fence::Copied { date: None, bytes: REQUEST.into() }]);
 }
