@@ -3,6 +3,7 @@
 mod arrival;
 mod keeping;
 mod port;
+mod segments;
 mod socket;
 mod stamped;
 mod tcp;
