@@ -58,6 +58,12 @@ pub(crate) enum Packet {
         to: SocketAddrV4,
         sequence: u32,
     },
+    /// Ends a controller's connection to a station that it can no longer reach.
+    Reset {
+        from: SocketAddrV4,
+        to: SocketAddrV4,
+        sequence: u32,
+    },
 }
 
 /// A packet on its way out.
@@ -160,6 +166,9 @@ impl Packet {
             Self::Arp(arp) => (EtherType::ARP, arp.encode()),
             &Self::Tickle { from, to, sequence } => {
                 (EtherType::IPV4, tickle::packet(from, to, sequence))
+            }
+            &Self::Reset { from, to, sequence } => {
+                (EtherType::IPV4, tickle::reset_packet(from, to, sequence))
             }
         }
     }

@@ -32,6 +32,20 @@ pub(crate) struct Outlook {
     pub(crate) peers: BTreeSet<Ipv4Addr>,
 }
 
+impl Outlook {
+    /// Whether a node answers the controller at `from` for the address `to`, or must never do so.
+    pub(crate) fn has_own_use_for(&self, from: Ipv4Addr, to: Ipv4Addr) -> bool {
+        self.is_listed([from, to]) || self.openings.is_floating(to)
+    }
+
+    fn is_listed(&self, ends @ [from, to]: [Ipv4Addr; 2]) -> bool {
+        from == to
+            || self.own.contains(&to)
+            || self.stand_ins.contains_key(&ends)
+            || self.openings.neighbours.iter().any(|it| [it.0, it.1] == ends)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Lookout {
     pub(crate) outlook: Outlook,
@@ -63,14 +77,10 @@ impl Lookout {
 
     /// The attempt that a controller's question shows, once it has gone unanswered.
     pub(crate) fn handle_arp(&mut self, now: Instant, interface: u32, arp: Arp) -> Option<Attempt> {
-        let Outlook { openings, stand_ins, isolated, own, .. } = &self.outlook;
         let ends @ [from, to] = [arp.sender, arp.target];
-        if isolated.get(&from) != Some(&interface)
+        if self.outlook.isolated.get(&from) != Some(&interface)
             || arp.operation != (Operation::Request { epoch: None })
-            || from == to
-            || own.contains(&to)
-            || stand_ins.contains_key(&ends)
-            || openings.neighbours.iter().any(|it| [it.0, it.1] == ends)
+            || self.outlook.is_listed(ends)
         {
             return None;
         }

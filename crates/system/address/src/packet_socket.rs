@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsRawFd, RawFd};
 
 use qgate_config::{Port, Transport};
@@ -16,8 +16,11 @@ use crate::arp::{Arp, Frame};
 /// Room for a hall's announcements, which all come at once.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 
-/// The part of a packet that is read. It holds any ARP packet, and any IP header with the next 8 bytes.
-const HEAD_BYTES: usize = 68;
+/// The part of a packet that is read. It holds any ARP packet, and any IP header with the next 14 bytes.
+const HEAD_BYTES: usize = 74;
+const SYN: u8 = 2;
+const RESET: u8 = 4;
+const ACK: u8 = 0x10;
 
 /// A SYN or a datagram, either of which may be the first packet of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,11 +33,38 @@ pub(crate) struct Opener {
     pub(crate) sequence: Option<u32>,
 }
 
+/// A TCP segment that follows the handshake.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment {
+    pub(crate) interface: u32,
+    pub(crate) from: SocketAddrV4,
+    pub(crate) to: SocketAddrV4,
+    pub(crate) sequence: u32,
+    pub(crate) acknowledgement: u32,
+    /// That of its data.
+    pub(crate) len: u32,
+    pub(crate) is_reset: bool,
+}
+
+pub(crate) enum Heard {
+    Opener(Opener),
+    Segment(Segment),
+}
+
+/// Which IP packets the kernel passes on.
+#[derive(Clone, Default, PartialEq)]
+struct Choice {
+    /// None that goes to these addresses, and no datagram to these ports.
+    ignored: (BTreeSet<Ipv4Addr>, BTreeSet<Port>),
+    /// The [`Segment`]s from and to these.
+    watched: BTreeSet<Ipv4Addr>,
+}
+
 /// Its descriptor is that of the socket for ARP, since no SYN is worth waking for.
 pub(crate) struct PacketSocket {
     arp: Socket,
     openers: Socket,
-    ignored: (BTreeSet<Ipv4Addr>, BTreeSet<Port>),
+    choice: Choice,
 }
 
 impl PacketSocket {
@@ -45,10 +75,10 @@ impl PacketSocket {
         };
         let (arp, openers) = (open(libc::ETH_P_ARP)?, open(libc::ETH_P_IP)?);
         arp.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        let ignored = (BTreeSet::new(), BTreeSet::new());
+        let choice = Choice::default();
         openers.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        openers.attach_filter(&filter(&ignored.0, &ignored.1))?;
-        Ok(Self { arp, openers, ignored })
+        openers.attach_filter(&filter(&choice))?;
+        Ok(Self { arp, openers, choice })
     }
 
     pub(crate) fn send(&self, Frame { interface, to, packet }: Frame) -> io::Result<()> {
@@ -72,17 +102,54 @@ impl PacketSocket {
         receive(&self.arp, Arp::parse)
     }
 
-    pub(crate) fn receive_opener(&self) -> Option<Opener> {
-        receive(&self.openers, Opener::parse).map(|(interface, it, _)| Opener { interface, ..it })
+    pub(crate) fn receive_ip(&self) -> Option<Heard> {
+        let parse = |packet: &[u8]| {
+            Segment::parse(packet)
+                .map(Heard::Segment)
+                .or_else(|| Opener::parse(packet).map(Heard::Opener))
+        };
+        Some(match receive(&self.openers, parse)? {
+            (interface, Heard::Opener(it), _) => Heard::Opener(Opener { interface, ..it }),
+            (interface, Heard::Segment(it), _) => Heard::Segment(Segment { interface, ..it }),
+        })
     }
 
     /// Has the kernel keep back what goes to these addresses, and the datagrams to these ports.
     pub(crate) fn ignore(&mut self, addresses: &BTreeSet<Ipv4Addr>, ports: BTreeSet<Port>) {
-        if (addresses, &ports) != (&self.ignored.0, &self.ignored.1) {
-            // The old filter stays if this one is too long, and only lets more through.
-            _ = self.openers.attach_filter(&filter(addresses, &ports));
-            self.ignored = (addresses.clone(), ports);
+        self.choose(Choice { ignored: (addresses.clone(), ports), ..self.choice.clone() });
+    }
+
+    /// Has it pass on the [`Segment`]s from and to these addresses.
+    pub(crate) fn watch(&mut self, watched: BTreeSet<Ipv4Addr>) {
+        if watched != self.choice.watched {
+            self.choose(Choice { watched, ..self.choice.clone() });
         }
+    }
+
+    fn choose(&mut self, choice: Choice) {
+        if choice != self.choice {
+            // The old filter stays if this one is too long.
+            _ = self.openers.attach_filter(&filter(&choice));
+            self.choice = choice;
+        }
+    }
+}
+
+impl Segment {
+    fn parse(packet: &[u8]) -> Option<Self> {
+        let word = |at: usize| Some(u32::from_be_bytes(*packet.get(at..)?.first_chunk()?));
+        let (total, start) = (word(0)? & 0xffff, usize::from(packet[0] & 0xf) * 4);
+        let (ports, &[offset, flags]) = (word(start)?, packet.get(start + 12..)?.first_chunk()?);
+        let is_tcp = i32::from(*packet.get(9)?) == libc::IPPROTO_TCP;
+        (is_tcp && flags & SYN == 0).then_some(Self {
+            interface: 0,
+            from: SocketAddrV4::new(word(12)?.into(), (ports >> 16) as u16),
+            to: SocketAddrV4::new(word(16)?.into(), ports as u16),
+            sequence: word(start + 4)?,
+            acknowledgement: word(start + 8)?,
+            len: total.saturating_sub(start as u32 + u32::from(offset >> 4) * 4),
+            is_reset: flags & RESET != 0,
+        })
     }
 }
 
@@ -92,7 +159,9 @@ impl Opener {
         let (from, to) = (word(12)?.into(), word(16)?.into());
         let start = usize::from(packet[0] & 0xf) * 4;
         let (port, sequence) = match packet[9].into() {
-            libc::IPPROTO_TCP => (Port::tcp(word(start)? as u16), word(start + 4)),
+            libc::IPPROTO_TCP if packet.get(start + 13)? & ACK == 0 => {
+                (Port::tcp(word(start)? as u16), word(start + 4))
+            }
             libc::IPPROTO_UDP => (Port::udp(word(start)? as u16), None),
             _ => return None,
         };
@@ -100,8 +169,8 @@ impl Opener {
     }
 }
 
-/// A program that passes the IPv4 packets which are [`Opener`]s for this machine.
-fn filter(addresses: &BTreeSet<Ipv4Addr>, ports: &BTreeSet<Port>) -> Vec<SockFilter> {
+/// A program that passes the IPv4 packets for this machine which are [`Opener`]s, or watched.
+fn filter(Choice { ignored: (addresses, ports), watched }: &Choice) -> Vec<SockFilter> {
     use libc::{
         BPF_ABS, BPF_B, BPF_H, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W,
     };
@@ -119,12 +188,23 @@ fn filter(addresses: &BTreeSet<Ipv4Addr>, ports: &BTreeSet<Port>) -> Vec<SockFil
 
     let mut program =
         vec![op(libc::BPF_LDX | BPF_B | libc::BPF_MSH, 0), op(BPF_LD | BPF_B | BPF_ABS, 9)];
-    // Of the flags SYN and ACK, only the first is set.
-    let mut tcp = vec![op(BPF_LD | BPF_B | BPF_IND, 13), op(libc::BPF_ALU | libc::BPF_AND, 0x12)];
-    tcp.extend(drop_unless(0x02));
-    tcp.push(op(BPF_JMP | BPF_JA, udp.len() as u32));
-    program.push(skip(BPF_JEQ, libc::IPPROTO_TCP as u32, [0, tcp.len() as u8]));
-    program.extend(tcp.into_iter().chain(udp));
+    // `None` stands for a jump past both protocols' parts.
+    let keep_if = |value| [Some(skip(BPF_JEQ, value, [0, 1])), None];
+    // In an opener, of the flags SYN and ACK, only the first is set.
+    let flags =
+        [op(BPF_LD | BPF_B | BPF_IND, 13), op(libc::BPF_ALU | libc::BPF_AND, (SYN | ACK).into())];
+    let mut tcp = Vec::from(flags.map(Some));
+    tcp.extend(keep_if(SYN.into()));
+    for place in [12, 16].into_iter().filter(|_| !watched.is_empty()) {
+        tcp.push(Some(op(BPF_LD | BPF_W | BPF_ABS, place)));
+        tcp.extend(watched.iter().flat_map(|it| keep_if(it.to_bits())));
+    }
+    tcp.push(Some(op(BPF_RET, 0)));
+    let jump = |len: usize| op(BPF_JMP | BPF_JA, len as u32);
+    program.extend([skip(BPF_JEQ, libc::IPPROTO_TCP as u32, [1, 0]), jump(tcp.len())]);
+    let lens_left = (0..tcp.len() + udp.len()).rev();
+    program.extend(tcp.into_iter().zip(lens_left).map(|(it, left)| it.unwrap_or(jump(left))));
+    program.extend(udp);
     // A later fragment has no ports.
     program.push(op(BPF_LD | BPF_H | BPF_ABS, 6));
     program.extend(drop_if(BPF_JSET, 0x1fff));

@@ -1,5 +1,7 @@
 //! The thread that speaks for a node's addresses. It never waits for a lock of the kernel's.
 
+mod cutovers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -14,11 +16,12 @@ use qgate_netlink::Netlink;
 use qgate_priority::channel::Receiver;
 use qgate_types::Claim;
 
+use self::cutovers::Cutovers;
 use crate::Trouble;
 use crate::arp::{Frame, Packet};
 use crate::claims::Claims;
 use crate::lookout::{Lookout, Outlook};
-use crate::packet_socket::PacketSocket;
+use crate::packet_socket::{Heard, PacketSocket};
 use crate::service::Board;
 use crate::speakers::Speakers;
 use crate::stand_ins::StandIns;
@@ -53,6 +56,7 @@ pub(crate) struct Responder {
     speakers: Speakers,
     stand_ins: StandIns,
     lookout: Lookout,
+    cutovers: Cutovers,
 }
 
 impl Responder {
@@ -68,6 +72,7 @@ impl Responder {
             speakers: Speakers::new(Instant::now()),
             stand_ins: StandIns::default(),
             lookout: Lookout::default(),
+            cutovers: Cutovers::default(),
         })
     }
 
@@ -156,7 +161,14 @@ impl Responder {
     fn listen(&mut self, now: Instant) -> bool {
         let Some(Ok(socket)) = &self.socket else { return false };
         let count = |attempt| self.board.blocked.count(now, attempt);
-        for opener in std::iter::from_fn(|| socket.receive_opener()).take(OPENERS_MAX) {
+        for heard in std::iter::from_fn(|| socket.receive_ip()).take(OPENERS_MAX) {
+            let opener = match heard {
+                Heard::Opener(opener) => opener,
+                Heard::Segment(segment) => {
+                    self.cutovers.handle_segment(&self.lookout.outlook, segment);
+                    continue;
+                }
+            };
             let gates = &self.lookout.outlook.openings.gates;
             if opener.port.transport == Transport::Tcp && gates.contains(&(opener.to, opener.port))
             {
@@ -171,6 +183,10 @@ impl Responder {
             }
             self.speakers.handle_arp(now, interface, arp);
             self.stand_ins.handle_arp(now, interface, arp);
+            let link = self.speakers.link_to(arp.sender);
+            if self.cutovers.handle_arp(now, &self.lookout.outlook, (interface, arp), link) {
+                continue;
+            }
             // Every node hears the question, and one counts it.
             let unanswered = self.lookout.handle_arp(now, interface, arp);
             unanswered.into_iter().filter(|_| self.speakers.holds(arp.sender)).for_each(count);
@@ -182,11 +198,13 @@ impl Responder {
         self.stand_ins.confirm(|address, since| self.speakers.is_heard_since(now, address, since));
         let mut frames = self.speakers.advance(now);
         frames.extend(self.stand_ins.advance(now, |address| self.speakers.holds(address)));
+        frames.append(&mut self.cutovers.frames);
         // A hall's move is a thousand packets, and most stations need only the first of their tickles.
         frames.sort_by_key(|it| matches!(it.packet, Packet::Tickle { sequence: 1.., .. }));
         // The event loop must know that an address is held before its first station connects.
         self.board.publish(self.speakers.take_states());
-        let Some(Ok(socket)) = &self.socket else { return };
+        let Some(Ok(socket)) = &mut self.socket else { return };
+        socket.watch(self.cutovers.watched(now));
         // A packet that can't be sent is like one that is lost, and all that matter are repeated.
         for frame in frames {
             let Packet::Tickle { mut from, to, sequence } = frame.packet else {

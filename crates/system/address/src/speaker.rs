@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use qgate_types::{Claim, Readiness, Side, Standing, Tenure};
 
 use crate::Trouble;
-use crate::arp::{Arp, Frame, Mac, Mark, Operation, Outbox, Packet};
+use crate::arp::{Arp, Frame, Link, Mac, Mark, Operation, Outbox, Packet};
 use crate::askers::Askers;
 use crate::hand_back::HandBack;
 use crate::holding::{Holding, NODE_ANSWER_TIME};
@@ -580,6 +580,10 @@ impl Speaker {
     }
 
     /// Has its next turns probe the isolated side, until the controller answers.
+    pub(crate) fn isolated_link(&self) -> Option<Link> {
+        self.isolation.as_ref().map(|it| it.port.link)
+    }
+
     pub(crate) fn doubt_isolation(&mut self) {
         self.isolation.iter_mut().for_each(|it| it.is_doubted = true);
     }

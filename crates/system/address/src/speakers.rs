@@ -292,6 +292,11 @@ impl Speakers {
         hearing.answered_at >= Some(since)
     }
 
+    /// The link to a retrofitted controller, if this node holds its address.
+    pub(crate) fn link_to(&self, address: Ipv4Addr) -> Option<Link> {
+        self.speakers.get(&address.into()).filter(|_| self.holds(address))?.isolated_link()
+    }
+
     pub(crate) fn holds(&self, address: Ipv4Addr) -> bool {
         self.speakers.get(&address.into()).is_some_and(|it| it.state().is_held())
     }

@@ -136,7 +136,7 @@ mod tests {
             let frames = all.advance(start + Duration::from_millis(ms), |_| holds);
             Vec::from_iter(frames.into_iter().map(|frame| match frame.packet {
                 Packet::Arp(arp) => (arp.sender, frame.to),
-                Packet::Tickle { .. } => unreachable!(),
+                _ => unreachable!(),
             }))
         };
         let (asks, answers) =
