@@ -278,6 +278,9 @@ fn a_setpoint_is_missing_once_the_way_of_its_write_has_broken() {
     };
     assert_eq!(after(&|it| it.note(&SetpointNews::Broken(station))), "holding 0-1");
     assert_eq!(after(&|it| it.note(&SetpointNews::Broken("10.0.3.7:1".parse().unwrap()))), "");
+    let silence = [SetpointNews::Silent(station), SetpointNews::Heard(station)];
+    assert_eq!(after(&|it| it.note(&silence[0])), "holding 0-1");
+    assert_eq!(after(&|it| silence.iter().for_each(|news| it.note(news))), "");
     assert_eq!(after(&|it| it.note(&SetpointNews::CutOff)), "holding 0-1");
     assert_eq!(after(&|it| it.process += 1), "holding 0-1");
     assert_eq!(after(&|it| ["b", "a"].into_iter().for_each(|to| it.move_to(to))), "holding 0-1");

@@ -49,6 +49,8 @@ pub(super) enum Way {
     Moved(u64),
     /// It has been broken since the record at this index.
     Broken(u64),
+    /// Its connection has answered no probe since the record at this index.
+    Silent(u64),
 }
 
 /// What a write's outcome means for its addresses.
@@ -130,7 +132,7 @@ impl Change {
         }
         let lacking = old.map_or(0, |old| match old.writer.way {
             Way::Whole => old.missing | old.doubted,
-            Way::Moved(_) | Way::Broken(_) => old.written,
+            _ => old.written,
         });
         let if_so = |is_so: bool| if is_so { bits } else { 0 };
         Some(Mark {
@@ -143,7 +145,7 @@ impl Change {
             doubted: if_so(effect == Effect::Doubted),
             lacking_since: old.map_or(index, |old| match old.writer.way {
                 _ if old.is_lacking() => old.lacking_since,
-                Way::Moved(at) | Way::Broken(at) => at,
+                Way::Moved(at) | Way::Broken(at) | Way::Silent(at) => at,
                 Way::Whole => index,
             }),
         })
@@ -158,7 +160,7 @@ impl Writer {
     pub(super) fn break_at(&mut self, index: u64) {
         self.way = match self.way {
             Way::Whole => Way::Broken(index),
-            Way::Moved(at) | Way::Broken(at) => Way::Broken(at),
+            Way::Moved(at) | Way::Broken(at) | Way::Silent(at) => Way::Broken(at),
         };
     }
 }

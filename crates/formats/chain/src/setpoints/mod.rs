@@ -146,6 +146,9 @@ impl Setpoints {
                         Way::Whole if node_of(writer.process) == node => {
                             writer.way = Way::Moved(index)
                         }
+                        Way::Silent(at) if node_of(writer.process) == node => {
+                            writer.way = Way::Moved(at)
+                        }
                         Way::Moved(at) => writer.way = Way::Broken(at),
                         _ => {}
                     });
@@ -177,6 +180,19 @@ impl Setpoints {
             SetpointNews::Broken(station) => self.reroute(controller, |writer| {
                 if writer.process == process && writer.is_at(station) {
                     writer.break_at(index);
+                }
+            }),
+            SetpointNews::Silent(station) => self.reroute(controller, |writer| {
+                if writer.process == process && writer.is_at(station) && writer.way == Way::Whole {
+                    writer.way = Way::Silent(index);
+                }
+            }),
+            SetpointNews::Heard(station) => self.reroute(controller, |writer| {
+                if writer.process == process
+                    && writer.is_at(station)
+                    && matches!(writer.way, Way::Silent(_))
+                {
+                    writer.way = Way::Whole;
                 }
             }),
             SetpointNews::CutOff => self.reroute(controller, |writer| {
@@ -292,7 +308,7 @@ impl Survey {
         self.0.iter().filter_map(move |(place, mark): (_, &Mark)| {
             let since = match mark.writer.way {
                 _ if mark.is_lacking() => mark.lacking_since,
-                Way::Moved(at) | Way::Broken(at) if at < index => at,
+                Way::Moved(at) | Way::Broken(at) | Way::Silent(at) if at < index => at,
                 _ if is_in_touch(mark.writer.process) => return None,
                 _ => mark.index,
             };

@@ -34,6 +34,10 @@ pub enum SetpointNews {
     },
     /// This station's connection to that process has ended by a fault.
     Broken(SocketAddr),
+    /// It is no longer proved that this station holds no write back, and it may be about to give up.
+    Silent(SocketAddr),
+    /// That is proved again.
+    Heard(SocketAddr),
     /// That process has been cut off from its stations.
     CutOff,
     /// That process carries on this station's connection, with every byte.
@@ -49,6 +53,8 @@ const FOLLOWED: &str = "interlocks follow ";
 const UNFOLLOWED: &str = "no interlocks";
 const UNLOGGED: &str = "only counted a write to unit ";
 const BROKEN: &str = "lost the connection from ";
+const SILENT: &str = "heard nothing on the connection from ";
+const HEARD: &str = "heard again on the connection from ";
 const CUT_OFF: &str = "was cut off from the stations";
 const KEPT: &str = "kept the connection from ";
 const HANDED_OVER: &str = "took over the connections of process ";
@@ -67,6 +73,8 @@ impl SetpointNews {
             Self::Unfollowed => UNFOLLOWED.into(),
             Self::Unlogged { unit, span } => format!("{UNLOGGED}{unit} {span}"),
             Self::Broken(station) => format!("{BROKEN}{station}"),
+            Self::Silent(station) => format!("{SILENT}{station}"),
+            Self::Heard(station) => format!("{HEARD}{station}"),
             Self::CutOff => CUT_OFF.into(),
             Self::Kept(station) => format!("{KEPT}{station}"),
             Self::HandedOver { from } => format!("{HANDED_OVER}{from:016x}"),
@@ -91,6 +99,10 @@ impl SetpointNews {
             Self::Unlogged { unit: unit.parse().ok()?, span: Span::parse(span)? }
         } else if let Some(station) = words.strip_prefix(BROKEN) {
             Self::Broken(station.parse().ok()?)
+        } else if let Some(station) = words.strip_prefix(SILENT) {
+            Self::Silent(station.parse().ok()?)
+        } else if let Some(station) = words.strip_prefix(HEARD) {
+            Self::Heard(station.parse().ok()?)
         } else if let Some(station) = words.strip_prefix(KEPT) {
             Self::Kept(station.parse().ok()?)
         } else if let Some(from) = words.strip_prefix(HANDED_OVER) {

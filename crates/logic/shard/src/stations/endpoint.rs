@@ -40,6 +40,8 @@ pub(super) struct Endpoint<N: Network> {
     pub(super) flow: Flow,
     /// Its new polls are refused, since its queue keeps the address on a node that is stopping.
     pub(super) sheds_polls: bool,
+    /// The chain has been told that its proof has lapsed.
+    pub(super) is_silent: bool,
     /// Set while the peers get its notes.
     pub(super) guard: Option<Guard>,
     pub(super) socket: N::Socket,
@@ -99,6 +101,7 @@ impl<N: Network> Endpoint<N> {
             admission: Admission::default(),
             flow: Flow::Open,
             sheds_polls: false,
+            is_silent: false,
             guard: None,
             socket,
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qgate_cell::{ControllerId, Engine, Journal};
+use qgate_cell::{ControllerId, Engine, Instant, Journal};
 use qgate_chain::SetpointNews;
 use qgate_station::Socket;
 
@@ -19,6 +19,30 @@ impl<N: Network> Stations<N> {
         {
             let controller = self.ports[it.port].plan.controller;
             engine.handle_way(self.network.now(), controller, &SetpointNews::Broken(it.station));
+        }
+    }
+
+    /// Reports that a writer's proof has lapsed, or is back. It lapses before its station can give up
+    /// a write that a cut keeps, and go on by another connection.
+    pub(super) fn report_silence(
+        &mut self,
+        engine: &mut Engine<impl Journal>,
+        now: Instant,
+        slot: usize,
+    ) {
+        let it = &mut self.endpoints[slot];
+        let (plan, session) = (&self.ports[it.port].plan, &engine.sessions()[it.id]);
+        if plan.settings.interlocks.is_empty() || !session.has_written() {
+            return;
+        }
+        let doubt_at = session.freshness.proof().doubt_at();
+        let is_silent = now >= doubt_at;
+        if std::mem::replace(&mut it.is_silent, is_silent) != is_silent {
+            let news = if is_silent { SetpointNews::Silent } else { SetpointNews::Heard };
+            engine.handle_way(self.network.now(), plan.controller, &news(it.station));
+        }
+        if !is_silent {
+            self.look_by(doubt_at, slot);
         }
     }
 

@@ -20,6 +20,7 @@ mod outcomes;
 mod overload;
 mod power_cuts;
 mod receipts;
+mod recipes;
 mod recovery;
 mod refusals;
 mod rejoining;

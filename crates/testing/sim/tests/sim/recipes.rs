@@ -1,0 +1,377 @@
+//! A batch server downloads recipes to a controller with an interlock, and goes on after any error.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use qgate_chain::{DropReason, Outcome, Record};
+use qgate_config::Interlock;
+use qgate_sim::{
+    Fault, History, LinkQuality, Load, Moment, Parting, Settings, Time, World, ms, others, us,
+};
+use rayon::prelude::*;
+
+use crate::{logged, outcomes, plant, records};
+
+/// The stations' own writes and polls stay below these.
+const SETPOINTS: [u8; 4] = [50, 51, 52, 53];
+const START: u8 = 100;
+/// The value that stops. Any other starts the lot of that number.
+const STOP: u16 = 0;
+
+/// How the batch server reaches the controller.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Habits {
+    /// It uses the address of this node for as long as that runs, or else the floating one.
+    node: Option<usize>,
+    /// What it does with its connection after each answer, and after each timeout.
+    answered: Parting,
+    timed_out: Parting,
+    /// It sends a whole recipe before it looks at any answer.
+    pipelines: bool,
+    /// It sends an unanswered write once more.
+    resends: bool,
+}
+
+struct BatchServer {
+    world: World,
+    habits: Habits,
+    patience: Duration,
+    /// Some request of its station's, by which the world knows that.
+    handle: usize,
+    lot: u16,
+    /// What is to befall the plant, and when.
+    faults: Vec<(Time, Fault, Duration)>,
+    /// A write that is to be shed as in an overload, by how many come before it.
+    sheds: Option<usize>,
+}
+
+impl BatchServer {
+    fn new(settings: Settings, habits: Habits, seed: u64) -> Self {
+        let interlock = Interlock::parse("holding 100 value 1..65535", &["holding 50-53"]).unwrap();
+        let patience = settings.load.patience;
+        let mut world = plant(Settings { interlocks: vec![interlock], ..settings }, seed);
+        assert!(world.run_until(ms(5_000), |it| {
+            habits.node.is_some() || it.floating_holder(0).is_some()
+        }));
+        world.run_for(ms(300));
+        let handle = habits.node.map_or_else(|| None, |node| world.poll(node, 0));
+        let handle = handle.or_else(|| world.poll_floating(0)).unwrap();
+        world.run_for(ms(20));
+        Self { world, habits, patience, handle, lot: 0, faults: Vec::new(), sheds: None }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        self.world.run_for(span);
+        let now = self.world.now();
+        for (_, fault, span) in self.faults.extract_if(.., |it| it.0 <= now) {
+            self.world.inject(fault, span);
+        }
+    }
+
+    fn send(&mut self, register: u8, value: u16) -> Option<usize> {
+        let [high, low] = value.to_be_bytes();
+        let request = self.world.follow(self.handle, &[6, 0, register, high, low]);
+        if let Some(request) = request.filter(|_| self.sheds == Some(0)) {
+            self.world.refuse(request);
+        }
+        self.sheds = self.sheds.and_then(|it| it.checked_sub(1));
+        request
+    }
+
+    /// Waits until a request has its reply, its connection has ended or its time is up.
+    fn await_reply(&mut self, request: usize) -> bool {
+        loop {
+            let history = self.world.history();
+            let sent = &history.requests[request];
+            let connection = &history.connections[sent.connection()];
+            if connection.replies.iter().any(|it| it.request == Some(request)) {
+                return true;
+            } else if connection.broken_at.is_some()
+                || self.world.now() >= sent.sent + self.patience
+            {
+                self.world.stop_waiting(request);
+                self.world.part(request, self.habits.timed_out);
+                return false;
+            }
+            self.run_for(us(500));
+        }
+    }
+
+    fn write(&mut self, register: u8, value: u16) -> Option<usize> {
+        let Some(mut request) = self.send(register, value) else {
+            self.run_for(ms(5));
+            return None;
+        };
+        if !self.await_reply(request) && self.habits.resends {
+            request = self.world.resend(request)?;
+            self.await_reply(request);
+        }
+        self.world.part(request, self.habits.answered);
+        Some(request)
+    }
+
+    /// Returns the request of the start.
+    fn download(&mut self) -> Option<usize> {
+        self.lot += 1;
+        let (lot, steps) = (self.lot, SETPOINTS.into_iter().chain([START]));
+        if !self.habits.pipelines {
+            return steps.map(|register| self.write(register, lot)).last()?;
+        }
+        let requests = Vec::from_iter(steps.map(|register| self.send(register, lot)));
+        requests.iter().flatten().for_each(|&it| _ = self.await_reply(it));
+        self.run_for(ms(2));
+        requests[SETPOINTS.len()]
+    }
+
+    /// Downloads until a lot starts. The controller rejects one write in twenty.
+    fn start_a_lot(&mut self) {
+        let has_started = (0..12).any(|_| {
+            let lot = self.lot + 1;
+            self.download();
+            starts(self.world.history()).any(|it| it.0 == lot)
+        });
+        assert!(has_started, "lots no longer start");
+    }
+}
+
+/// The register and the value of one of the batch server's writes.
+fn step(pdu: &[u8]) -> Option<(u8, u16)> {
+    match *pdu {
+        [6, 0, register @ 50..=START, high, low] => {
+            Some((register, u16::from_be_bytes([high, low])))
+        }
+        _ => None,
+    }
+}
+
+/// Each start that has reached the controller, with its setpoints at that moment.
+fn starts(history: &History) -> impl Iterator<Item = (u16, [u16; 4])> {
+    let mut recipe = [0; 4];
+    history.deliveries.iter().filter(|it| it.controller == 0).filter_map(move |it| {
+        let (register, value) = step(&it.pdu)?;
+        let is_rejected = it.answer.as_ref().is_some_and(|it| it[0] > 0x80);
+        if let Some(place) = SETPOINTS.iter().position(|&it| it == register) {
+            recipe[place] = if is_rejected { recipe[place] } else { value };
+        }
+        (register == START && value != STOP).then_some((value, recipe))
+    })
+}
+
+fn is_refused(history: &History, request: usize) -> bool {
+    let Some((write, _)) = logged(history, request) else { return false };
+    let refusal = (write, Outcome::Dropped(DropReason::Interlock));
+    records(history)
+        .any(|(_, it)| matches!(it, Record::Outcomes(list) if { list }.any(|it| it == refusal)))
+}
+
+/// Whether a cut cable kept a station that connects for each write from sending this one. The nodes
+/// get the same packets as if it had never tried, and a plain cable starts that lot too.
+fn is_unseen(history: &History, habits: Habits, write: (u8, u16)) -> bool {
+    let is_cut = |it| matches!(it, Fault::CutStations(_) | Fault::Unplug(_) | Fault::StallCable(_));
+    habits.answered == Parting::Closes
+        && history.faults.iter().any(|it| is_cut(it.0))
+        && history.requests.iter().all(|it| step(&it.pdu) != Some(write))
+}
+
+/// No lot starts on a mixed recipe, and nothing but a start is refused.
+fn check_starts(history: &History, habits: Habits) -> Result<(), String> {
+    let is_mixed = |&(lot, recipe): &(u16, [u16; 4])| {
+        let mut stale = SETPOINTS.into_iter().zip(recipe).filter(|it| it.1 != lot);
+        stale.any(|(register, _)| !is_unseen(history, habits, (register, lot)))
+    };
+    if let Some((lot, recipe)) = starts(history).find(is_mixed) {
+        return Err(format!("lot {lot} started on {recipe:?}"));
+    }
+    let is_start = |it: &usize| {
+        step(&history.requests[*it].pdu).is_some_and(|it| it.0 == START && it.1 != STOP)
+    };
+    let mut others =
+        (0..history.requests.len()).filter(|it| history.requests[*it].is_write && !is_start(it));
+    others
+        .find(|&it| is_refused(history, it))
+        .map_or(Ok(()), |it| Err(format!("request {it} was refused")))
+}
+
+/// Without a fault, a start is refused only if the controller has rejected one of its setpoints.
+fn check_refusals(history: &History) -> Result<(), String> {
+    for (number, request) in history.requests.iter().enumerate() {
+        let Some((START, lot)) = step(&request.pdu) else { continue };
+        let took = |register| {
+            let mut all =
+                history.deliveries.iter().filter(|it| step(&it.pdu) == Some((register, lot)));
+            all.any(|it| it.answer.as_ref().is_some_and(|it| it[0] == 6))
+        };
+        if is_refused(history, number) && SETPOINTS.into_iter().all(took) {
+            return Err(format!("lot {lot} was refused with all its setpoints in place"));
+        }
+    }
+    Ok(())
+}
+
+fn pick<T: Copy>(rng: &mut Rng, all: &[T]) -> T {
+    all[rng.usize(..all.len())]
+}
+
+fn draw(seed: u64) -> (BatchServer, Rng) {
+    let mut rng = Rng::with_seed(seed);
+    let (node, pipelines) = (rng.bool().then(|| rng.usize(..3)), rng.u8(..4) == 0);
+    let habits = Habits {
+        node,
+        answered: pick(&mut rng, &[Parting::Stays, Parting::Stays, Parting::Closes]),
+        timed_out: pick(&mut rng, &[Parting::Stays, Parting::Closes, Parting::Resets]),
+        pipelines,
+        resends: rng.bool(),
+    };
+    let usual = Settings::default();
+    let settings = Settings {
+        controllers_per_cell: 1,
+        floating_addresses: node.is_none(),
+        keeps_connections: seed.is_multiple_of(2),
+        source_addresses: rng.bool(),
+        tells_of_drops: rng.bool(),
+        window: pick(&mut rng, &[1, 4]),
+        service_time: pick(&mut rng, &[us(250), ms(2)]),
+        links: LinkQuality::clear(pick(&mut rng, &[us(100), ms(1)])),
+        seal_every: pick(&mut rng, &[ms(20), ms(200)]),
+        load: Load { patience: ms(500), ..usual.load },
+        ..usual
+    };
+    (BatchServer::new(settings, habits, seed), rng)
+}
+
+/// One fault, to which a power cut of all three nodes counts too.
+fn draw_faults(rng: &mut Rng, world: &World, habits: Habits) -> Vec<Fault> {
+    let entrance = habits.node.or(world.floating_holder(0)).unwrap_or(0);
+    let (leader, any) = (world.leader(0).unwrap_or(0), rng.usize(..3));
+    let node = pick(rng, &[entrance, entrance, leader, any]);
+    let steps = Moment::AfterSteps(rng.u32(..200));
+    let moment = pick(rng, &[Moment::Now, steps, Moment::BeforeWrite, Moment::AfterWrite]);
+    let peer = pick(rng, &others(node));
+    let all = [
+        Fault::Pause(node, moment),
+        Fault::Kill(node, moment),
+        Fault::PowerCut(node, moment),
+        Fault::Shutdown(node),
+        Fault::StallDisk(node),
+        Fault::Wipe(node),
+        Fault::CutOneWay(node, peer),
+        Fault::CutLink(node, peer),
+        Fault::Isolate(node),
+        Fault::Unplug(node),
+        Fault::CutStations(node),
+        Fault::StallCable(node),
+        Fault::HoldLink(node, peer),
+        Fault::ResetLink(node, peer),
+        Fault::StallController(0),
+        Fault::MuteController(0),
+        Fault::CutController(node, 0),
+        Fault::HangUp(0),
+    ];
+    match rng.u8(..12) {
+        0 => [0, 1, 2].map(|node| Fault::PowerCut(node, Moment::Now)).into(),
+        1 => others(node).map(|node| Fault::Kill(node, Moment::Now)).into(),
+        _ => vec![pick(rng, &all)],
+    }
+}
+
+fn run_with_fault(seed: u64) -> Result<(), String> {
+    let (mut server, mut rng) = draw(seed);
+    server.start_a_lot();
+    let (at, span) =
+        (server.world.now() + us(rng.u64(..30_000)), pick(&mut rng, &[30, 300, 700, 2_000]));
+    if rng.u8(..10) == 0 {
+        server.sheds = Some(rng.usize(..10));
+    } else {
+        let faults = draw_faults(&mut rng, &server.world, server.habits);
+        server.faults.extend(faults.into_iter().map(|it| (at, it, ms(span))));
+    }
+    let what = format!("seed {seed}: {:?} for {span} ms, {:?}", server.faults, server.habits);
+    while server.world.now() < at + ms(span + 100) {
+        server.download();
+        server.run_for(ms(rng.u64(1..if span > 100 { 100 } else { 5 })));
+        if rng.u8(..4) == 0 {
+            server.write(START, STOP);
+        }
+    }
+    server.world.heal();
+    server.world.run_until(ms(5_000), World::is_writable);
+    server.run_for(ms(1_500));
+    server.start_a_lot();
+    check_starts(&server.world.finish(), server.habits).map_err(|it| format!("{what}: {it}"))
+}
+
+/// Planned stops, with the moves of the lead and of the address that they bring, are no faults.
+fn run_healthy(seed: u64) -> Result<(), String> {
+    let (mut server, mut rng) = draw(seed);
+    for node in 0..3 {
+        if server.habits.node != Some(node) {
+            let at = server.world.now() + us(rng.u64(..30_000));
+            server.faults.push((at, Fault::Shutdown(node), ms(500)));
+        }
+        let until = server.world.now() + ms(2_500);
+        while server.world.now() < until {
+            server.download();
+            server.run_for(ms(rng.u64(1..150)));
+        }
+    }
+    let (habits, history) = (server.habits, server.world.finish());
+    assert!(starts(&history).count() > 10);
+    let verdict = check_starts(&history, habits).and_then(|()| check_refusals(&history));
+    verdict.map_err(|it| format!("seed {seed}: {habits:?}: {it}"))
+}
+
+/// `RECIPE_SEEDS` gives another number of seeds.
+fn failures(seeds: u64, run: fn(u64) -> Result<(), String>) -> Vec<String> {
+    let seeds = std::env::var("RECIPE_SEEDS").map_or(seeds, |it| it.parse().unwrap());
+    (0..seeds).into_par_iter().filter_map(|seed| run(seed).err()).collect()
+}
+
+#[test]
+fn no_lot_starts_on_a_mixed_recipe_through_any_single_fault() {
+    let failures = failures(400, run_with_fault);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn healthy_cell_refuses_no_start_even_through_planned_stops() {
+    let failures = failures(40, run_healthy);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+const STEADY: Habits = Habits {
+    node: Some(0),
+    answered: Parting::Stays,
+    timed_out: Parting::Stays,
+    pipelines: false,
+    resends: false,
+};
+
+#[test]
+fn dropped_setpoint_stays_missing_through_a_power_cut_and_sealed_history_and_a_stop_passes() {
+    let mut server = BatchServer::new(Settings::default(), STEADY, 0);
+    server.start_a_lot();
+    server.world.inject(Fault::StallController(0), ms(200));
+    server.send(START, STOP);
+    server.write(SETPOINTS[2], 99);
+    server.run_for(ms(15_000));
+    (0..3).for_each(|node| server.world.inject(Fault::PowerCut(node, Moment::Now), ms(100)));
+    server.run_for(ms(5_000));
+    // The power cut has broken the others' connection.
+    for register in [50, 51, 53] {
+        while server.write(register, 99).is_none_or(|it| !is_confirmed(server.world.history(), it))
+        {
+        }
+    }
+    let [refused, stop] = [99, STOP].map(|value| server.write(START, value).unwrap());
+    while server.write(SETPOINTS[2], 99).is_none_or(|it| !is_confirmed(server.world.history(), it))
+    {
+    }
+    let started = server.write(START, 99).unwrap();
+    let history = crate::passes(server.world);
+    assert!(is_refused(&history, refused));
+    assert_eq!([stop, started].map(|it| outcomes(&history, it)), [["forwarded"]; 2]);
+}
+
+fn is_confirmed(history: &History, request: usize) -> bool {
+    history.requests[request].answer().is_some_and(|it| it[0] == 6)
+}
