@@ -11,6 +11,7 @@ mod network;
 mod paths;
 mod peers;
 mod plant;
+mod recipes;
 mod retrofit;
 mod takeover;
 mod tuning;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use qgate_admin::{Client, ClientError, Health, NodeOverview, Overview, Problem, Report};
@@ -11,13 +12,13 @@ use crate::finding::{Finding, Verdict, abridged};
 use crate::guards::Guards;
 use crate::network::is_running;
 use crate::retrofit::Held;
-use crate::{Setting, controllers};
+use crate::{Setting, controllers, recipes};
 
 /// Records of one cell carry three nodes' times, which should not mislead a reader by more.
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
-    let (client, before) = (Client::new(plant)?, wall_clock());
+    let (client, before) = (Arc::new(Client::new(plant)?), wall_clock());
     let reports = client.reports();
     let asked = before..wall_clock();
 
@@ -49,6 +50,7 @@ pub(crate) fn examine(plant: &Plant) -> Result<Vec<Finding>, ClientError> {
     let reports = client.reports();
     let timed = Overview::new(plant, &reports);
     findings.extend(controllers::judge_by_leaders(plant, &timed, &reports, &findings));
+    findings.extend(recipes::examine(plant, client.clone()));
     let overview = client.overview();
     findings.extend(overview.problems.iter().map(|it| problem(it, &overview)));
     Ok(findings)
