@@ -13,7 +13,7 @@ use crate::NodeIndex;
 use crate::clock::{Time, ms};
 use crate::env::{Action, Env, trace};
 use crate::process::Input;
-use crate::settings::{Settings, controller_name};
+use crate::settings::{Settings, controller_name, pick};
 use crate::world::World;
 
 /// How often a process speaks for its claims.
@@ -43,6 +43,8 @@ pub(crate) struct Addresses {
     pub(crate) source_at: BTreeMap<usize, NodeIndex>,
     /// The node at which the stations find each controller's floating address.
     pub(crate) floating_at: BTreeMap<usize, NodeIndex>,
+    /// Until then they miss the announcements of one, since a former holder has drawn them back.
+    misled_until: BTreeMap<usize, Time>,
     /// When they last heard of each.
     announced_at: BTreeMap<Shared, Time>,
     /// When each node last heard them ask for one, while it remembers that.
@@ -252,6 +254,8 @@ impl World {
                 _ if is_outranked => Tenure::Outranked,
                 _ => Tenure::Held,
             };
+            let was_held =
+                claimant.tenure == Tenure::Held && matches!(claimant.claim, Claim::Holder { .. });
             let is_mute = matches!(claimant.claim, Claim::Mute { .. });
             if tenure != claimant.tenure {
                 let node = self.env.history.processes[process].node;
@@ -261,7 +265,24 @@ impl World {
             self.env.addresses.claims.entry((address, process)).and_modify(|it| it.tenure = tenure);
             if tenure == Tenure::Held && !is_mute {
                 self.announce(process, address);
+            } else if was_held && is_outranked && self.env.settings.keeps_connections {
+                self.draw_back(process, address);
             }
+        }
+    }
+
+    /// A former holder that returns may announce its address once more before it hears of its heir,
+    /// and the stations may miss the heir's answer to that.
+    fn draw_back(&mut self, process: usize, address: Shared) {
+        let Shared::Floating { controller } = address else { return };
+        let span = pick(&mut self.env.rng, &[0, 0, 1, 20, 200]);
+        if span > 0 {
+            trace!(
+                self.env,
+                "a former holder draws the stations of {address:?} back for {span} ms"
+            );
+            self.announce(process, address);
+            self.env.addresses.misled_until.insert(controller, self.env.now + ms(span));
         }
     }
 
@@ -296,6 +317,8 @@ impl World {
                     }
                 }
             }
+            Shared::Floating { controller }
+                if self.env.addresses.misled_until.get(&controller) > Some(&self.env.now) => {}
             Shared::Floating { controller } if self.is_heard(process, address) => {
                 self.env.addresses.floating_at.insert(controller, node);
                 self.env.addresses.announced_at.insert(address, self.env.now);

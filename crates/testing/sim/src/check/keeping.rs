@@ -8,7 +8,7 @@ use qgate_chain::Record;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::fault::Fault;
-use crate::history::Connection;
+use crate::history::{Connection, History, Request};
 
 /// A fault that began this long before another's end may still have the cell in disorder.
 const AFTERMATH: Duration = ms(3_000);
@@ -51,14 +51,24 @@ pub(super) fn kept_in_time(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
+/// The texts of the notes that stand for a former holder's writes.
+pub(super) fn notes_to_heirs<'a>(evidence: &Evidence<'a>) -> impl Iterator<Item = &'a str> {
+    evidence.records.iter().flatten().filter_map(|record| match *record {
+        Record::Note { text, .. } => text.ends_with("its connection's next node").then_some(text),
+        _ => None,
+    })
+}
+
+/// A poll's answer, unless a former holder got it only once its station had gone on to the heir.
+pub(super) fn answer_to<'a>(history: &History, poll: &'a Request) -> Option<&'a [u8]> {
+    let is_inherited = !history.connections[poll.connection()].inheritances.is_empty();
+    poll.answer().filter(|_| !is_inherited || history.delivered(poll).is_some())
+}
+
 /// The writes without a record for which the chain has a note that quotes them. Each note stands for one.
 pub(super) fn left_to_heirs(evidence: &Evidence<'_>) -> HashSet<usize> {
     let (history, mut quoted) = (evidence.history, HashSet::new());
-    for record in evidence.records.iter().flatten() {
-        let Record::Note { text, .. } = record else { continue };
-        if !text.ends_with("to its connection's next node") {
-            continue;
-        }
+    for text in notes_to_heirs(evidence) {
         let is_quoted = |&number: &usize| {
             let it = &history.requests[number];
             let start = String::from_iter(it.pdu.iter().take(12).map(|byte| format!("{byte:02x}")));

@@ -8,7 +8,7 @@ use qgate_cell::Reply;
 use qgate_chain::{DropReason, Hash, Outcome, Record, Topic, WriteRef};
 
 use super::evidence::Logged;
-use super::keeping::left_to_heirs;
+use super::keeping::{left_to_heirs, notes_to_heirs};
 use super::{Evidence, Finding, ensure};
 use crate::NodeIndex;
 use crate::clock::Time;
@@ -339,6 +339,9 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     let skipped = history.requests.iter().filter(is_skipped).count() as u64;
     let has_installed = history.processes.iter().any(|process| process.has_installed);
     let is_exact = history.processes.iter().all(|process| process.stop.is_none());
+    // A former holder may have counted such a write as dropped, whatever its heir then made of it.
+    let left = notes_to_heirs(evidence).count() as u64;
+    dropped = [dropped[0] + left, dropped[1].saturating_sub(left)];
     for (name, counted, [truth, owed], unsure) in [
         ("forwarded writes", counters().map(|it| it.forwarded).sum(), forwarded, doubts),
         ("resends", counters().map(|it| it.resends).sum(), resends, skipped),

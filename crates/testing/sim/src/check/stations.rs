@@ -7,6 +7,7 @@ use std::time::Duration;
 use qgate_cell::{Reply, TIMEOUT_MIN};
 
 use super::attempts::{at_least, has_id, likeness};
+use super::keeping::answer_to;
 use super::repeats::COUNTED_MIN;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
@@ -196,7 +197,7 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
     for (number, request) in history.requests.iter().enumerate() {
         let written = evidence.write_of(number).filter(|logged| !evidence.defeats_order(logged));
         let written = written.and_then(|logged| logged.delivery);
-        let read = request.answer().and_then(|answer| polls.get(answer).copied());
+        let read = answer_to(history, request).and_then(|answer| polls.get(answer).copied());
         let Some((place, got)) = written.or(read) else { continue };
         // Two reads in either order show a station nothing that it could object to.
         let (for_polls, earlier) = newest.entry(request.connection()).or_insert((None, Vec::new()));
@@ -245,7 +246,7 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
 pub(super) fn poll_order(evidence: &Evidence<'_>) -> Finding {
     let (history, reads, mut newest) = (evidence.history, answered_polls(evidence), HashMap::new());
     for (number, poll) in history.requests.iter().enumerate() {
-        let Some(&read) = poll.answer().and_then(|it| reads.get(it)) else { continue };
+        let Some(&read) = answer_to(history, poll).and_then(|it| reads.get(it)) else { continue };
         if let Some((other, earlier)) =
             newest.insert((poll.connection(), &poll.pdu), (read, number))
         {

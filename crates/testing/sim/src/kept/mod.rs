@@ -7,7 +7,7 @@
 mod node;
 mod station;
 
-use qgate_cell::{Now, Stragglers, StreamEnd};
+use qgate_cell::{Now, Reply, Stragglers, StreamEnd};
 use qgate_modbus::Frame;
 
 pub(crate) use self::node::{Beat, Stream};
@@ -77,6 +77,8 @@ pub(crate) struct Kept {
     withheld_at: Option<Time>,
     /// How many of its requests have reached some node's socket.
     arrived: usize,
+    /// What was replied to each request, and when, before an heir took it.
+    pub(crate) former_replies: Vec<(usize, Time, Reply)>,
     wake_at: Time,
 }
 
@@ -112,6 +114,7 @@ impl Env {
             begun: Vec::new(),
             withheld_at: None,
             arrived: 0,
+            former_replies: Vec::new(),
             wake_at: Time::MAX,
         });
         self.flush(connection);

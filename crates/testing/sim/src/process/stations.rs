@@ -85,14 +85,14 @@ impl System<'_> {
     /// connection, that is the latest. The station's own record has whatever any of them has sent.
     fn takes_over(&mut self, number: usize) -> bool {
         let (request, own) = (&mut self.env.history.requests[number], self.caller.process);
-        let Some(kept) = &self.env.connections[request.connection()].kept else { return true };
+        let Some(kept) = &mut self.env.connections[request.connection()].kept else { return true };
         let rank =
             |process| kept.ends.iter().rposition(|it| it.borrow().stream().process == process);
         if request.taken && rank(own) < rank(request.process) {
             return false;
         }
         if std::mem::replace(&mut request.process, own) != own {
-            request.replies.clear();
+            kept.former_replies.extend(request.replies.drain(..).map(|(at, it)| (number, at, it)));
         }
         true
     }
@@ -133,6 +133,14 @@ impl System<'_> {
 
     fn record_reply(&mut self, number: usize, reply: Reply) {
         trace!(self.env, "{} replies to request {number}: {reply:02x?}", self.caller.name);
-        self.env.history.requests[number].replies.push((self.env.now, reply));
+        let request = &mut self.env.history.requests[number];
+        // The station can't tell an heir's answer from the same one that the former holder has sent.
+        let former = self.env.connections[request.connection()]
+            .kept
+            .iter()
+            .flat_map(|it| &it.former_replies);
+        let same = former
+            .filter(|it| it.0 == number && it.2 == reply && matches!(reply, Reply::Answer(_)));
+        request.replies.push((same.map(|it| it.1).min().unwrap_or(self.env.now), reply));
     }
 }
