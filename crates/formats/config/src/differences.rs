@@ -6,7 +6,7 @@ use serde::Serialize;
 use toml::Table;
 
 use crate::canonical::without_defaults;
-use crate::{Cell, Plant};
+use crate::{Cell, Controller, Plant};
 
 impl Plant {
     /// One sentence for each difference from `before`.
@@ -35,10 +35,34 @@ impl Plant {
             self.station_changes(before, None),
         ]
         .concat();
+        changes.extend(self.reconnections_after(before));
         if changes.is_empty() && self.fingerprint() != before.fingerprint() {
             changes.push("the plant file lists the same things in another order".into());
         }
         changes
+    }
+
+    /// Names each controller whose connection for writes would end, since a drive may stop at that.
+    fn reconnections_after(&self, before: &Self) -> Vec<String> {
+        let source =
+            |cell: &Cell, it: &Controller| cell.source_address.filter(|_| it.uses_source_address());
+        let name_if_reconnected = |(_, cell, new): (_, &Cell, &Controller)| {
+            let old_cell = before.cell(&cell.name)?;
+            let likeness = |it: &&Controller| (it.address == new.address, it.name == new.name);
+            let old = old_cell.controllers.iter().max_by_key(likeness);
+            let old = old.filter(|it| likeness(it) != (false, false))?;
+            (new.reconnects_after(old) || source(cell, new) != source(old_cell, old))
+                .then(|| format!("{}/{} reconnects, which can stop a drive", cell.name, new.name))
+        };
+        self.controllers().filter_map(name_if_reconnected).collect()
+    }
+}
+
+impl Controller {
+    /// Whether a connection that was made under the settings `before` can't go on under these.
+    pub fn reconnects_after(&self, before: &Self) -> bool {
+        let way = |it: &Self| (it.address.clone(), it.protocol, it.has_ids(), it.fixed_transaction);
+        way(self) != way(before)
     }
 }
 

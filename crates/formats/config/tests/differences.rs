@@ -75,3 +75,20 @@ fn every_setting_is_named_when_it_is_made_and_when_it_is_undone() {
         "add a value that suits each new setting"
     );
 }
+
+#[test]
+fn a_change_says_so_if_it_ends_a_controller_s_connection() {
+    let plain = Plant::parse(PLANT, "plant.toml").unwrap();
+    let (cell, controller) = (&["cell"][..], &["cell", "controller"][..]);
+    for (section, key, value, reconnects) in [
+        (controller, "timeout_ms", Value::from(1500), false),
+        (controller, "name", "hoist".into(), false),
+        (controller, "use_source_address", false.into(), false),
+        (controller, "address", "10.0.1.9:502".into(), true),
+        (controller, "match_replies", "order".into(), true),
+        (cell, "source_address", "10.0.1.200".into(), true),
+    ] {
+        let said = with(section, key, &value).unwrap().changes_from(&plain).concat();
+        assert_eq!(said.contains("paint/oven reconnects"), reconnects, "{key}: {said}");
+    }
+}

@@ -12,7 +12,7 @@ use qgate_types::{Instant, Timing, WriteSource};
 
 use crate::request::{Asker, Poll, RequestId, Requester};
 use crate::work::Clock;
-use crate::{Destination, Resolution};
+use crate::{CarryNews, Destination, Resolution};
 
 /// A cell as it stands when one of its devices is driven.
 pub struct CellState<'a> {
@@ -164,6 +164,8 @@ pub enum LineEvent {
     Resolved(Resolution),
     /// The chain must note this of a unit and a function that have had exception 5.
     PutOff(PutOffNews, u8, u8),
+    /// The other leader of a planned move must hear this.
+    Carry(CarryNews),
 }
 
 /// Which earlier connections a handshake proves dead at the device.

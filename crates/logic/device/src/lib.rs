@@ -13,6 +13,7 @@
 //! | `barriers` | The one list of what can keep a write waiting |
 //! | `holds` | The earlier writes that may still arrive, or lie unread in the device |
 //! | `line` | The connections, and what they learn about the device |
+//! | `carrying` | The connection for writes, on its way to the next leader |
 //! | `request` | What passes between the queue and a connection |
 //! | `work` | How much of a request's time is the device's |
 //! | `reach`, `lag` | What the placement of the lead must know of the path and of the writes' times |
@@ -22,6 +23,7 @@
 mod acknowledged;
 mod barriers;
 mod border;
+mod carrying;
 mod config;
 mod device;
 mod holds;
@@ -36,6 +38,7 @@ mod work;
 
 pub use acknowledged::Acknowledged;
 pub use border::*;
+pub use carrying::{CarryNews, ParkedLine};
 pub use config::{ControllerConfig, DeviceId, Meaning, RepeatRules};
 pub use device::{Device, Drive};
 pub use holds::{Cause, Hold, Holds, Transit, is_unanswered};

@@ -51,7 +51,7 @@ pub use service::{Addresses, Watch, check};
 pub use speaker::State;
 pub use tap::Tap;
 pub use tickle::{Header, reset, tickle};
-pub use transfer::{adopt, inject, park, unpark, while_unparked};
+pub use transfer::{adopt, adopt_on, inject, park, unpark, while_unparked};
 pub use trial::{TrialError, try_takeover};
 pub use trouble::Trouble;
 pub use ways::{Way, Ways};

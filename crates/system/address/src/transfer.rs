@@ -54,12 +54,21 @@ pub(crate) fn prepare() {
 
 /// Makes the socket of a connection to `address` that another node has parked.
 pub fn adopt(address: SocketAddr, state: &SocketState) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    adopt_on(socket, address, state)
+}
+
+/// The same with a new `socket` that has been given options.
+pub fn adopt_on(
+    mut socket: Socket,
+    address: SocketAddr,
+    state: &SocketState,
+) -> io::Result<Socket> {
     let SocketState { station, segment_max, scales, timestamp, has_sack, .. } = *state;
     // If it has been here before, a firewall would take its new numbers for invalid.
     if let (SocketAddr::V4(from), SocketAddr::V4(to)) = (station, address) {
         _ = qgate_netlink::forget_connection(from, to);
     }
-    let mut socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     silence(&socket)?;
     for (queue, sequence) in QUEUES.into_iter().zip(state.sequences) {
         set(&socket, TCP_REPAIR_QUEUE, &[queue])?;

@@ -1,5 +1,7 @@
 //! Non-blocking TCP sockets to one controller.
 
+mod carrying;
+
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
@@ -11,7 +13,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use qgate_address::{Position, Way, Ways};
-use qgate_cell::Instant;
+use qgate_cell::{Instant, SocketState};
 use qgate_config::Controller;
 use qgate_device::{
     Dial, DialError, Guard, Lookup, Overheard, Parting, Segment, SocketId, SocketPath, Sockets,
@@ -32,7 +34,7 @@ pub(crate) const PRIORITY_INTERACTIVE: u32 = 6;
 /// Gives a lost request two more chances inside the default deadline.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
 const DIALLED: &str = "a line uses only the sockets that it has dialled";
-const HAS_LINGER: &str = "every TCP socket has this option";
+const HAS_OPTION: &str = "every TCP socket has this option";
 
 /// When their process dies, the kernel closes them in the ordinary way, and the fence goes on
 /// stopping late writes. It resets those that have carried a write without a fence, and those whose
@@ -64,6 +66,8 @@ struct Open {
     is_repairing: bool,
     /// [`sys::busy_time`] before the last send that was timed.
     busy_before: Duration,
+    /// The shortest that another node has measured on it.
+    round_trip: Duration,
     route: Route,
     to: SocketAddr,
     is_shared: bool,
@@ -143,17 +147,8 @@ impl TcpSockets {
     }
 
     fn try_dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
-        let Aim { address, route, guard, interface } = self.aim()?;
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        self.set_options(&socket)?;
-        let mut retransmit_after = None;
-        if let Route::Fenced(_) = route {
-            retransmit_after =
-                Some(RETRANSMIT_AFTER).filter(|&it| sys::retransmit_after(&socket, it));
-        }
-        if interface.is_some() {
-            socket.bind_device_by_index_v4(interface)?; // On Linux this serves IPv6 too.
-        }
+        let aim @ Aim { address, guard, .. } = self.aim()?;
+        let (socket, retransmit_after) = self.socket_for(&aim)?;
         if dial.is_ping {
             socket.set_tcp_quickack(false)?; // This holds back the handshake's last segment.
             reset_on_close(&socket)?;
@@ -180,7 +175,7 @@ impl TcpSockets {
             }
             _ => {}
         }
-        let mut stream = TcpStream::from_std(socket.into());
+        let stream = TcpStream::from_std(socket.into());
         let source = stream.local_addr()?;
         // Retries at a closed port of this machine can draw that very port, and connect to themselves.
         if source == address {
@@ -194,6 +189,33 @@ impl TcpSockets {
             // Without this the handshake only takes longer.
             _ = qgate_address::tickle(from, to);
         }
+        self.keep(id, stream, aim, dial.is_shared)?;
+        Ok(SocketPath { source, guard, retransmit_after })
+    }
+
+    /// A new socket, and how soon it repeats a lost segment if that is within milliseconds.
+    fn socket_for(&self, aim: &Aim) -> io::Result<(Socket, Option<Duration>)> {
+        let socket =
+            Socket::new(Domain::for_address(aim.address), Type::STREAM.nonblocking(), None)?;
+        self.set_options(&socket)?;
+        let mut retransmit_after = None;
+        if let Route::Fenced(_) = aim.route {
+            retransmit_after =
+                Some(RETRANSMIT_AFTER).filter(|&it| sys::retransmit_after(&socket, it));
+        }
+        if aim.interface.is_some() {
+            socket.bind_device_by_index_v4(aim.interface)?; // On Linux this serves IPv6 too.
+        }
+        Ok((socket, retransmit_after))
+    }
+
+    fn keep(
+        &mut self,
+        id: SocketId,
+        mut stream: TcpStream,
+        Aim { address, route, guard, interface }: Aim,
+        is_shared: bool,
+    ) -> io::Result<()> {
         self.register(id, &mut stream, Interest::READABLE | Interest::WRITABLE)?;
         self.open.resize_with(self.open.len().max(id.0 + 1), || None);
         self.open[id.0] = Some(Open {
@@ -204,14 +226,15 @@ impl TcpSockets {
             repairer: None,
             is_repairing: false,
             busy_before: Duration::ZERO,
+            round_trip: Duration::MAX,
             route,
             to: address,
-            is_shared: dial.is_shared,
+            is_shared,
             is_established: false,
             is_silenced: false,
             is_unguarded: guard != Guard::Fence,
         });
-        Ok(SocketPath { source, guard, retransmit_after })
+        Ok(())
     }
 
     /// Resets a handshake from the shared port, as Linux doesn't. lwIP would keep its half, and
@@ -235,7 +258,11 @@ impl TcpSockets {
         // These notice a pulled cable on an idle line, and end the socket of a paused process
         // before its mark can wrap around.
         socket.set_tcp_keepalive(&KEEPALIVE)?;
-        socket.set_tcp_user_timeout(Some(self.timeout + 2 * IDLE_CHECK))
+        socket.set_tcp_user_timeout(self.user_timeout())
+    }
+
+    fn user_timeout(&self) -> Option<Duration> {
+        Some(self.timeout + 2 * IDLE_CHECK)
     }
 
     fn get_mut(&mut self, id: SocketId) -> &mut Open {
@@ -274,6 +301,15 @@ impl Sockets for TcpSockets {
         self.timeout = settings.timeout;
     }
 
+    fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+        for open in self.open.iter().flatten() {
+            SockRef::from(&open.stream)
+                .set_tcp_user_timeout(self.user_timeout())
+                .expect(HAS_OPTION);
+        }
+    }
+
     fn look_up(&self) -> Lookup {
         self.resolver.look_up()
     }
@@ -307,7 +343,8 @@ impl Sockets for TcpSockets {
     }
 
     fn least_round_trip(&self, id: SocketId) -> Duration {
-        sys::least_round_trip(&self.get(id).stream)
+        let open = self.get(id);
+        sys::least_round_trip(&open.stream).min(open.round_trip)
     }
 
     fn fence(&mut self, id: SocketId, limit: Instant) -> io::Result<Instant> {
@@ -338,7 +375,7 @@ impl Sockets for TcpSockets {
         open.busy_before = sys::busy_time(&info);
         open.departure.prepare(&info);
         if std::mem::take(&mut open.is_unguarded) {
-            reset_on_close(&open.stream).expect(HAS_LINGER);
+            reset_on_close(&open.stream).expect(HAS_OPTION);
         }
     }
 
@@ -436,7 +473,7 @@ impl Sockets for TcpSockets {
 
     fn close(&mut self, id: SocketId) {
         let Some(open) = self.open[id.0].take() else { return };
-        reset_on_close(&open.stream).expect(HAS_LINGER);
+        reset_on_close(&open.stream).expect(HAS_OPTION);
         if open.is_silenced {
             // This fails only without the privilege that a source address needs anyway.
             _ = qgate_address::silence(&open.stream);
@@ -452,5 +489,26 @@ impl Sockets for TcpSockets {
 
     fn silence(&mut self, id: SocketId) {
         self.get_mut(id).is_silenced = true;
+    }
+
+    fn park(&mut self, id: SocketId) -> io::Result<SocketState> {
+        self.try_park(id)
+    }
+
+    fn adopt(
+        &mut self,
+        id: SocketId,
+        source: SocketAddr,
+        state: &SocketState,
+        round_trip: Duration,
+    ) -> Result<SocketPath, DialError> {
+        self.try_adopt(id, source, state, round_trip)
+    }
+
+    fn reset_parked(&mut self, source: SocketAddr, state: &SocketState) {
+        // Without this, the device finds out by its keepalives or the next handshake.
+        if let Ok(aim) = self.aim() {
+            _ = self.restore(&aim, source, state).and_then(|(stream, _)| reset_on_close(&stream));
+        }
     }
 }

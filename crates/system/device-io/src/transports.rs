@@ -1,14 +1,14 @@
 //! The sockets to one controller, by the transport that its settings name.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use mio::Interest;
 use mio::unix::SourceFd;
-use qgate_cell::Instant;
+use qgate_cell::{Instant, SocketState};
 use qgate_config::{Controller, Protocol};
 use qgate_device::{
     Dial, DialError, Lookup, Overheard, Parting, Segment, SocketId, SocketPath, Sockets,
@@ -63,6 +63,10 @@ impl Sockets for DeviceSockets {
         self.tcp.configure(settings);
         let count = if settings.protocol == Protocol::Udp { SocketId::COUNT_MAX } else { 0 };
         self.udp.resize_with(count, || None);
+    }
+
+    fn set_timeout(&mut self, timeout: Duration) {
+        self.tcp.set_timeout(timeout);
     }
 
     fn look_up(&self) -> Lookup {
@@ -188,5 +192,27 @@ impl Sockets for DeviceSockets {
         if self.udp.is_empty() {
             self.tcp.silence(id);
         }
+    }
+
+    // Only TCP comes from a shared address.
+    fn park(&mut self, id: SocketId) -> io::Result<SocketState> {
+        self.tcp.park(id)
+    }
+
+    fn adopt(
+        &mut self,
+        id: SocketId,
+        source: SocketAddr,
+        state: &SocketState,
+        round_trip: Duration,
+    ) -> Result<SocketPath, DialError> {
+        match self.udp.is_empty() {
+            true => self.tcp.adopt(id, source, state, round_trip),
+            false => Err(DialError::Failed(io::ErrorKind::Unsupported.into())),
+        }
+    }
+
+    fn reset_parked(&mut self, source: SocketAddr, state: &SocketState) {
+        self.tcp.reset_parked(source, state);
     }
 }

@@ -3,6 +3,8 @@
 //! A cut loses packets, and a stall holds them beyond the fence. Everything here goes on while a
 //! process is paused.
 
+mod carrying;
+
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -31,6 +33,8 @@ pub(crate) struct Socket {
     pub(crate) is_shared: bool,
     /// Closing it sends no reset.
     pub(crate) is_silenced: bool,
+    /// Another node may adopt it.
+    is_parked: bool,
     pub(crate) state: State,
     /// No payload leaves from this time on.
     pub(crate) fenced_from: Time,
@@ -57,6 +61,8 @@ pub(crate) struct Socket {
     lost_from: u64,
     replied: u64,
     heard: u64,
+    /// How much of that earlier nodes have got. The process counts from there.
+    heard_before: u64,
     /// Where each reply ends that the node has yet to get, with the delivery that it answers.
     due: VecDeque<(u64, usize)>,
     /// The controller's segments, while the process listens for them.
@@ -151,6 +157,7 @@ impl Env {
             port: port.unwrap_or(socket as u16),
             is_shared: false,
             is_silenced: false,
+            is_parked: false,
             state: State::Connecting,
             fenced_from: Time::MAX,
             sent_at: None,
@@ -168,6 +175,7 @@ impl Env {
             lost_from: 0,
             replied: 0,
             heard: 0,
+            heard_before: 0,
             due: VecDeque::new(),
             overheard: None,
         });
@@ -239,8 +247,9 @@ impl Env {
             }
             Interjection::Filler { void, .. } => {
                 self.history.answers_given_up.push((self.now, state.controller));
-                state.inbox.extend((state.heard..void.bytes().end).map(|_| u8::MAX));
-                state.heard = state.heard.max(void.bytes().end);
+                let end = state.heard_before + void.bytes().end;
+                state.inbox.extend((state.heard..end).map(|_| u8::MAX));
+                state.heard = state.heard.max(end);
                 while let Some((_, answered)) = state.due.pop_front_if(|it| it.0 <= state.heard) {
                     self.history.deliveries[answered].was_given_up = true;
                 }
@@ -288,6 +297,7 @@ impl Env {
             }
             TcpEvent::Acknowledge(_) => {}
             TcpEvent::RepeatReplies => self.transmit_replies(socket),
+            TcpEvent::KeepAlive if state.state == State::Established => {}
             TcpEvent::KeepAlive if !self.is_accepted(socket) => {}
             TcpEvent::KeepAlive => match self.loses(socket, true) {
                 true => self.tcp_after(RETRANSMIT_USUAL, socket, TcpEvent::KeepAlive),
@@ -410,7 +420,11 @@ impl Env {
                 }
                 let (end, acknowledged) = (start + bytes.len() as u64, state.acknowledged_bytes);
                 match &mut state.overheard {
-                    Some(heard) => heard.push_back(Overheard { bytes: start..end, acknowledged }),
+                    Some(heard) => {
+                        let bytes = |start| start..end - state.heard_before;
+                        let bytes = start.checked_sub(state.heard_before).map(bytes);
+                        heard.extend(bytes.map(|bytes| Overheard { bytes, acknowledged }));
+                    }
                     None if bytes.is_empty() => return,
                     None => {}
                 }

@@ -103,6 +103,10 @@ impl Replica {
                     gate.addresses.handle_handshake(&gate.egress.controllers, slot);
                 }
             }),
+            LineEvent::Carry(news) => self.control(host, |gate, host, _| {
+                let device = gate.config_of(slot).id;
+                gate.addresses.carrying.tell(host, device, news);
+            }),
             LineEvent::PutOff(news, unit, function) => {
                 let text = news.text(&device.config.device, unit, function);
                 self.control(host, |gate, host, _| {

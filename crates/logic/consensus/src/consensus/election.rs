@@ -69,6 +69,11 @@ impl Consensus {
         lead.successor = Some((successor, until));
     }
 
+    /// The peer that this leader is handing over to, if it is.
+    pub fn successor(&self) -> Option<PeerIndex> {
+        Some(self.lead()?.successor?.0)
+    }
+
     pub(super) fn advance_election(&mut self, host: &mut Host) {
         if let State::Candidate { until } = self.state {
             self.count_votes(host, until);

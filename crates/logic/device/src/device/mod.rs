@@ -18,6 +18,7 @@ use self::follow_ups::WayBack;
 use crate::Sockets;
 use crate::acknowledged::Acknowledged;
 use crate::border::{CellState, DeviceOutput, EndedWrite, PollEnd, Reading, RequestEvent};
+use crate::carrying::{Giving, Taking};
 use crate::config::ControllerConfig;
 use crate::holds::{Cause, Hold, Holds};
 use crate::lag::Lag;
@@ -54,6 +55,8 @@ pub struct Device {
     pub is_wanted: bool,
     /// There is one while it has sockets. A drive takes it out, so that the line can borrow the rest.
     pub(crate) line: Option<Box<Line>>,
+    pub(crate) giving: Giving,
+    pub(crate) taking: Taking,
     pub(crate) work: WorkClock,
     source_port: u16,
     /// Its line has yet to hear whether its past is known.

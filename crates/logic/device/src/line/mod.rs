@@ -31,7 +31,7 @@ mod onlookers;
 mod pace;
 pub(crate) mod pollers;
 pub(crate) mod profile;
-mod readers;
+pub(crate) mod readers;
 mod review;
 pub(crate) mod sockets;
 mod step;
@@ -50,7 +50,7 @@ use self::health::{LineState, Refusal, Report};
 use self::onlookers::Onlookers;
 use self::pollers::Pollers;
 use self::profile::Profile;
-use self::readers::Readers;
+use self::readers::{Readers, Vetting};
 use self::sockets::{SocketId, Sockets};
 use self::step::Step;
 use self::workload::{OWN_TIME_MIN, Sample, Service, Workload};
@@ -78,6 +78,8 @@ struct Connections {
     aim: Aim,
     /// Settings that apply as soon as the present connections have finished their work.
     new_settings: Option<Box<Controller>>,
+    /// The one for writes stays open under those.
+    keeps_connection: bool,
     is_wanted: bool,
     /// This node has had the device to itself since it last took it over.
     is_alone: bool,
@@ -108,6 +110,7 @@ impl Device {
             source: WriteSource::Own,
             aim: Aim::default(),
             new_settings: None,
+            keeps_connection: false,
             is_wanted: false,
             is_alone: false,
             is_released: false,
@@ -191,7 +194,7 @@ impl Device {
         self.line.as_ref().map(|it| it.report(now)).unwrap_or_default()
     }
 
-    /// Changes the settings. If that concerns the line, it finishes its requests and connects anew.
+    /// Changes the settings. If that concerns the line, it finishes its requests first.
     pub fn reconfigure_line(&mut self, settings: Controller) {
         let Line { profile, connections, wake_at } =
             &mut **self.line.as_mut().expect("it has been opened");
@@ -199,6 +202,8 @@ impl Device {
             profile.health.hung_up_at = None;
         }
         // A new connection can trip the device's watchdog.
+        connections.keeps_connection =
+            connections.writes.is_served() && !settings.reconnects_after(&profile.settings);
         if is_same_line(&profile.settings, &settings) {
             profile.settings.clone_from(&settings);
         }
@@ -221,6 +226,15 @@ impl Device {
 }
 
 impl Line {
+    /// What a successor must know at once, if the connection for writes may go to it.
+    pub(crate) fn vetting_if_carriable(&self) -> Option<Vetting> {
+        self.connections.writes.can_promise().then(|| self.connections.readers.vetting())
+    }
+
+    pub(crate) fn take_vetting(&mut self, vetting: Vetting) {
+        self.connections.readers.take_vetting(vetting);
+    }
+
     fn report(&self, now: Instant) -> Report {
         let Connections { is_wanted, is_alone, is_released, reached, writes, .. } =
             &self.connections;

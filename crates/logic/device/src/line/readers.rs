@@ -16,6 +16,7 @@
 use std::mem;
 
 use qgate_types::{Instant, WriteSource};
+use serde::{Deserialize, Serialize};
 
 use crate::line::channel::{Channel, ChannelMode};
 use crate::line::health::Trouble;
@@ -49,8 +50,15 @@ pub(crate) struct Readers {
     retry_at: Instant,
 }
 
+/// What a trial has shown. It goes along with a drive's connection, beside which no trial may be risked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vetting {
+    room: Room,
+    proofs: u8,
+}
+
 /// What the device last did with further connections.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Room {
     /// It may close the first for one.
     Unknown,
@@ -97,6 +105,16 @@ impl Readers {
             proofs: 0,
             failures: 0,
             retry_at: Instant::default(),
+        }
+    }
+
+    pub(crate) fn vetting(&self) -> Vetting {
+        Vetting { room: self.room, proofs: self.proofs }
+    }
+
+    pub(crate) fn take_vetting(&mut self, theirs: Vetting) {
+        if theirs.room != Room::Unknown {
+            (self.room, self.proofs) = (theirs.room, theirs.proofs);
         }
     }
 

@@ -34,11 +34,13 @@ impl Connections {
             self.watch_for_takeover(step);
             let mode = self.mode(step);
             let aside = self.onlookers.in_flight();
-            let is_held = self.readers.holds_first(step.now);
+            let is_held = self.holds_writes(step);
             step.profile.in_flight_elsewhere = if is_held { usize::MAX } else { aside };
             self.writes.drive(step, mode);
             let asked = (step.profile.probe.turn(), step.profile.must_reconnect);
-            let is_serving = mode != ChannelMode::Rest && self.writes.has_been_accepted();
+            let is_serving = mode != ChannelMode::Rest
+                && self.writes.has_been_accepted()
+                && self.new_settings.is_none();
             self.onlookers.drive(step, is_serving, &self.writes);
             step.profile.in_flight_elsewhere = 0;
             self.readers.drive(step, (is_serving, step.cell.source), &mut self.writes);
@@ -46,12 +48,13 @@ impl Connections {
             // Each part may have learnt something that changes another's work.
             let is_settled = !self.finish_hanging_up(step)
                 && asked == (step.profile.probe.turn(), step.profile.must_reconnect)
-                && is_held == self.readers.holds_first(step.now)
+                && is_held == self.holds_writes(step)
                 && aside <= self.onlookers.in_flight();
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
                 break mode;
             }
         };
+        self.writes.finish_giving(step);
         for (news, unit, function) in step.profile.slow_commands.news.drain(..) {
             step.output.line.push(LineEvent::PutOff(news, unit, function));
         }
@@ -79,10 +82,16 @@ impl Connections {
             .min(self.onlookers.wake_at(now, profile))
     }
 
+    /// Whether the connection for writes stays open, and takes no request for the moment.
+    fn holds_writes(&self, step: &Step<'_>) -> bool {
+        self.readers.holds_first(step.now) || self.new_settings.is_some() && self.keeps_connection
+    }
+
     /// Whether another review would find nothing new until something out of the ordinary happens.
     fn is_steady(&self, step: &Step<'_>) -> bool {
         let (now, profile) = (step.now, &*step.profile);
         self.is_alone
+            && self.new_settings.is_none()
             && self.mode != ChannelMode::Rest
             && self.reached == Some((true, profile.health.connects))
             && profile.is_plain(now)
@@ -197,15 +206,24 @@ impl Connections {
     }
 
     fn is_outdated(&self) -> bool {
-        self.new_settings.is_some() || self.aim.is_outdated()
+        self.new_settings.is_some() && !self.keeps_connection || self.aim.is_outdated()
     }
 
     /// Takes on new settings if the old ones are done with, and says whether it did.
     fn apply_settings(&mut self, step: &mut Step<'_>) -> bool {
-        if !self.is_outdated() || self.open().next().is_some() {
+        let is_kept = !self.is_outdated() && self.writes.connection.is_some();
+        let is_done = |it: &DeviceConnection| {
+            is_kept
+                && it.stream.socket == SocketId::WRITES
+                && it.flights().all(|it| it.job.is_probe())
+        };
+        if self.new_settings.is_none() && !self.is_outdated() || !self.open().all(is_done) {
             return false;
         }
-        self.close_all(step);
+        if !is_kept {
+            self.writes.close(step);
+        }
+        self.close_further(step);
         let profile = &mut *step.profile;
         let settings = self.new_settings.take().map_or_else(|| profile.settings.clone(), |it| *it);
         if settings.address != profile.settings.address || self.aim.is_outdated() {
@@ -223,11 +241,16 @@ impl Connections {
         }
         profile.former_backlog_max = former_backlog_max;
         profile.settings = settings;
-        step.sockets.configure(&step.profile.settings);
-        self.aim.follow(step);
-        self.aim.apply(step);
+        if is_kept {
+            step.sockets.set_timeout(step.profile.settings.timeout);
+        } else {
+            step.sockets.configure(&step.profile.settings);
+            self.aim.follow(step);
+            self.aim.apply(step);
+            step.profile.round_trips = Default::default();
+        }
         step.profile.health.forget_advice();
-        (step.profile.units, step.profile.round_trips) = Default::default();
+        step.profile.units = Default::default();
         meet(step.profile);
         true
     }
@@ -296,6 +319,10 @@ impl Connections {
 
     pub(super) fn close_all(&mut self, step: &mut Step<'_>) {
         self.writes.close(step);
+        self.close_further(step);
+    }
+
+    fn close_further(&mut self, step: &mut Step<'_>) {
         self.readers.close(step);
         self.onlookers.channel.close(step);
         self.polls.pollers.iter_mut().for_each(|poller| poller.channel.close(step));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_config::Controller;
-use qgate_types::Instant;
+use qgate_types::{Instant, SocketState};
 
 use crate::line::stream::Void;
 
@@ -20,6 +20,9 @@ pub trait Sockets {
 
     /// Applies to all later calls of [`Self::dial`]. No socket is open at this point.
     fn configure(&mut self, settings: &Controller);
+
+    /// Takes the controller's new `timeout_ms`, though sockets are open.
+    fn set_timeout(&mut self, _: Duration) {}
 
     /// What the controller's host name was last found to stand for.
     fn look_up(&self) -> Lookup {
@@ -116,6 +119,27 @@ pub trait Sockets {
 
     /// Has the socket's [`Self::close`] tell the device nothing.
     fn silence(&mut self, socket: SocketId);
+
+    /// Describes a connection from the cell's shared address to another node, and [silences](Self::silence)
+    /// it. This fails if the kernel has bytes or an end that haven't been read.
+    fn park(&mut self, _: SocketId) -> io::Result<SocketState> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Opens a closed socket on the connection from `source` that another node has parked, and sends
+    /// nothing. Both its streams count from here.
+    fn adopt(
+        &mut self,
+        _: SocketId,
+        _source: SocketAddr,
+        _: &SocketState,
+        _round_trip: Duration,
+    ) -> Result<SocketPath, DialError> {
+        Err(DialError::Failed(io::ErrorKind::Unsupported.into()))
+    }
+
+    /// Resets a parked connection that nobody adopts.
+    fn reset_parked(&mut self, _source: SocketAddr, _: &SocketState) {}
 }
 
 /// How an ordinary close goes on, once the controller's TCP has taken the end of the stream.

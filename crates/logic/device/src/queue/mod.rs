@@ -18,6 +18,7 @@ use qgate_types::{Instant, Timing};
 
 use self::entries::Entries;
 use self::polls::{PollEntry, Returning};
+pub(crate) use self::writers::CarriedWriter;
 pub use self::writers::Presence;
 use self::writers::Writers;
 pub use self::writes::QueuedWrite;

@@ -65,6 +65,13 @@ struct Writer {
     silent_calls: u8,
 }
 
+/// A writer of a connection that goes to another leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CarriedWriter {
+    station: StationKey,
+    may_feed: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Loss {
     at: Instant,
@@ -212,6 +219,27 @@ impl Queue {
     pub fn handle_takeover(&mut self) {
         let owed = std::mem::take(&mut self.writers.owed);
         self.writers = Writers { calls_to_enrol: CALLS_MAX - 1, owed, ..Writers::default() };
+    }
+
+    /// Forgets them, since their connection is no longer here.
+    pub(crate) fn take_writers(&mut self) -> Vec<CarriedWriter> {
+        let carried = |it: &Writer| CarriedWriter { station: it.station, may_feed: it.may_feed };
+        std::mem::take(&mut self.writers).present.iter().map(carried).collect()
+    }
+
+    /// Has the roll calls look for these too, since no node names one that has left during the move.
+    pub(crate) fn enrol_carried(&mut self, now: Instant, carried: &[CarriedWriter]) {
+        for &CarriedWriter { station, may_feed } in carried {
+            if self.writers.departed.iter().all(|it| it.station != station) {
+                let place = self.writers.enter(now, station);
+                self.writers.present[place].may_feed &= may_feed;
+            }
+        }
+    }
+
+    /// Whether the line has yet to hear of a lost writer for which it must hang up.
+    pub(crate) fn owes_hang_up(&self) -> bool {
+        self.writers.loss.is_some_and(|it| it.stayed >= GRACE || !self.writers.are_present())
     }
 
     /// Gives up the writers that no node has lately vouched for, and those that seem to hang.

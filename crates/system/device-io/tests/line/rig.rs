@@ -452,7 +452,7 @@ impl Script {
                     device.queue.wake();
                 }
                 LineEvent::PutOff(news, unit, function) => self.note_put_off(news, unit, function),
-                LineEvent::Refused => {}
+                LineEvent::Carry(_) | LineEvent::Refused => {}
             }
         }
         self.is_working = device.is_working();

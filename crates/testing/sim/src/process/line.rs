@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use qgate_cell::Instant;
+use qgate_cell::{Instant, SocketState, Tenure};
 use qgate_chain::WriteRef;
 use qgate_config::Controller;
 use qgate_device::{Dial, DialError, Guard, Overheard, Segment, SocketId, SocketPath, Sockets};
@@ -18,6 +18,7 @@ use qgate_modbus::{Access, Frame, classify};
 
 use super::System;
 use super::cpu::Work;
+use crate::address::Shared;
 use crate::clock::Clock;
 use crate::env::{Env, trace};
 use crate::tcp::{Socket, State};
@@ -86,6 +87,19 @@ impl System<'_> {
         &mut self.env.field.sockets[number]
     }
 
+    fn keep(&mut self, id: SocketId, socket: usize, source: SocketAddr) -> SocketPath {
+        assert_eq!(self.slot(id).replace(socket), None, "the socket was open");
+        self.work(Work::Dial);
+        let settings = &self.env.settings;
+        let guard = if settings.fence { Guard::Fence } else { Guard::None };
+        SocketPath { source, guard, retransmit_after: settings.retransmit_after }
+    }
+
+    fn may_repair(&self) -> bool {
+        let source = Shared::Source { cell: self.env.settings.cell_of(self.controller()) };
+        self.env.addresses.standing(self.caller.node, source, Tenure::None).repairs_sockets
+    }
+
     fn bytes_in_outbox(&self, id: SocketId) -> u64 {
         let own = self.host.outbox.frames.iter().filter(|&&(socket, _)| socket == self.number(id));
         own.map(|(_, frame)| frame.len() as u64).sum()
@@ -105,14 +119,8 @@ impl Sockets for System<'_> {
         self.env.field.sockets[socket].is_shared = dial.is_shared;
         let own = Ipv4Addr::UNSPECIFIED.into();
         let address = dial.source.filter(|_| dial.is_shared).map_or(own, |source| source.ip());
-        assert_eq!(self.slot(id).replace(socket), None, "the socket was open");
-        self.work(Work::Dial);
-        let settings = &self.env.settings;
-        Ok(SocketPath {
-            source: SocketAddr::new(address, self.socket(id).port),
-            guard: if settings.fence { Guard::Fence } else { Guard::None },
-            retransmit_after: settings.retransmit_after,
-        })
+        let source = SocketAddr::new(address, self.env.field.sockets[socket].port);
+        Ok(self.keep(id, socket, source))
     }
 
     fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
@@ -209,5 +217,28 @@ impl Sockets for System<'_> {
 
     fn silence(&mut self, id: SocketId) {
         self.socket_mut(id).is_silenced = true;
+    }
+
+    fn park(&mut self, id: SocketId) -> io::Result<SocketState> {
+        let state = self.may_repair().then(|| self.env.park_line(self.number(id)));
+        state.flatten().ok_or(ErrorKind::ResourceBusy.into())
+    }
+
+    fn adopt(
+        &mut self,
+        id: SocketId,
+        source: SocketAddr,
+        state: &SocketState,
+        _: Duration,
+    ) -> Result<SocketPath, DialError> {
+        if !self.may_repair() {
+            return Err(DialError::Failed(ErrorKind::PermissionDenied.into()));
+        }
+        let socket = self.env.adopt_line(self.caller, id, state);
+        Ok(self.keep(id, socket, source))
+    }
+
+    fn reset_parked(&mut self, _: SocketAddr, state: &SocketState) {
+        self.env.reset_parked_line(state);
     }
 }

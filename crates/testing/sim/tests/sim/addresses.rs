@@ -339,14 +339,14 @@ fn node_that_returns_with_an_abandoned_chain_neither_takes_nor_gets_the_address(
 }
 
 /// A cell with a source address, whose controller is at a slow write through `B`, after quick ones.
-fn slow_write_after(quick_writes: usize, seed: u64) -> (World, usize) {
+fn slow_write_after(quick_writes: usize, slow_ms: u64, seed: u64) -> (World, usize) {
     let (source_addresses, controller_timeout) = (true, ms(5_000));
     let mut world =
         plant(Settings { source_addresses, controller_timeout, ..Settings::default() }, seed);
     world.poll(B, 0);
     world.run_for(ms(20));
     (0..quick_writes).for_each(|_| assert!(forwards(&mut world, B)));
-    world.inject(Fault::StallController(0), ms(300));
+    world.inject(Fault::StallController(0), ms(slow_ms));
     let request = world.write(B, 0).unwrap();
     world.run_for(ms(10));
     (world, request)
@@ -355,7 +355,7 @@ fn slow_write_after(quick_writes: usize, seed: u64) -> (World, usize) {
 #[test]
 fn a_planned_stop_waits_for_the_answer_to_a_slow_write() {
     for seed in 0..8 {
-        let (mut world, request) = slow_write_after(if seed < 4 { 0 } else { 20 }, seed);
+        let (mut world, request) = slow_write_after(if seed < 4 { 0 } else { 20 }, 300, seed);
         world.inject(Fault::Shutdown(A), FOR_GOOD);
         world.run_for(ms(400));
         assert!(world.history().requests[request].heard);
@@ -367,7 +367,8 @@ fn a_planned_stop_waits_for_the_answer_to_a_slow_write() {
 #[test]
 fn a_slow_write_whose_connection_a_successor_took_is_not_run_again() {
     for seed in 0..8 {
-        let (mut world, first) = slow_write_after(20, seed);
+        // A successor would wait for a quicker answer, in order to carry the connection on.
+        let (mut world, first) = slow_write_after(20, 600, seed);
         world.inject(Fault::StallController(0), ms(4_000));
         world.inject(Fault::CutLink(A, C), ms(4_000));
         assert!(world.run_until(ms(3_000), |world| world.leader(0) == Some(B)));

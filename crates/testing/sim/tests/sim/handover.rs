@@ -1,5 +1,7 @@
 //! A floating address's connections go along when it moves by plan.
 
+mod controllers;
+
 use qgate_sim::{Fault, Moment, Parting, Settings, World, ms, us};
 
 use crate::{A, B, C, FOR_GOOD, deliveries, passes, plant};

@@ -3,6 +3,7 @@
 //! The chain is the authority for both kinds. The leader decides, and appends a
 //! [`Record::Address`]. Every node then makes its claims from the committed records.
 
+mod carrying;
 mod change;
 mod destinations;
 mod exemptions;
@@ -20,6 +21,7 @@ use qgate_types::{
     WriteSource,
 };
 
+use self::carrying::Carrying;
 use self::destinations::Destinations;
 use self::floating::{Floating, SilentHosts};
 pub(super) use self::source::Source;
@@ -39,6 +41,7 @@ struct Assignment {
 pub(crate) struct Addresses {
     cell: CellKey,
     source: Source,
+    pub(crate) carrying: Carrying,
     pub(crate) destinations: Destinations,
     floating: Vec<Floating>,
 }
@@ -48,6 +51,7 @@ impl Addresses {
         Self {
             cell,
             source: Source::default(),
+            carrying: Carrying::new(cell),
             destinations: Destinations::default(),
             floating: Vec::new(),
         }
@@ -286,6 +290,16 @@ impl Addresses {
                 }
             }
         }
+    }
+
+    /// Moves the controllers' connections on. This follows a handover in the same advance.
+    pub(super) fn carry(
+        &mut self,
+        host: &mut Host,
+        consensus: &Consensus,
+        controllers: &mut Controllers,
+    ) {
+        self.carrying.advance(host, consensus, controllers, self.source.is_outranked());
     }
 
     /// Gives up the writes that need the source address once that is a successor's. One that was

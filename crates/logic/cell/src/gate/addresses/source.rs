@@ -9,6 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use qgate_chain::{Holder, Summary};
 use qgate_consensus::{CellId, Consensus, Instant, PATIENCE, PEERS, RIVAL_PATIENCE};
+use qgate_device::Device;
 use qgate_types::{AddressConfig, AddressStatus, Claim, Readiness, Standing, Tenure, WriteSource};
 
 use super::change::{Change, Stage};
@@ -181,18 +182,21 @@ impl Source {
             && !controllers.are_outvoted();
         self.leads_since = consensus.is_leader().then(|| self.leads_since.unwrap_or(now));
         self.led_from = self.leads_since.unwrap_or(self.led_from);
-        // An old leader that is still there gets to finish its writes first. If it has been cut from
-        // a controller, those that don't finish at once never will. And the address serves the whole
+        // An old leader that is still there gets to finish its writes, and to park its connections. If it
+        // has been cut from a controller, those that don't finish at once never will. And the address serves the whole
         // cell, so one controller's long deadline must not use up another's.
         let after_cut = controllers.has_passed_trial().then(|| host.timing.wait_for_old_leader());
         let wait = after_cut.into_iter().chain(controllers.bearable_wait(now)).min();
-        let is_contested = controllers.are_contested(now)
+        let is_contested = (controllers.are_contested(now)
             && is_predecessor_alive(host, consensus)
+            || controllers.any(Device::awaits_connection))
             && !self.leads_since.zip(wait).is_some_and(|(since, wait)| host.has_come(since + wait));
         let new_claim = match consensus.is_leader() {
             _ if !is_in_use => Claim::None,
             true if !is_contested => Claim::Holder { epoch: consensus.term() },
-            false if controllers.are_drained() => Claim::None,
+            false if controllers.are_drained() && !controllers.any(Device::owes_connection) => {
+                Claim::None
+            }
             // It may have a successor, and must not draw that one's answers when it comes back.
             false if has_lost_both_peers(host, consensus) && !controllers.have_writes() => {
                 Claim::None

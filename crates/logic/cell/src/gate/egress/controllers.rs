@@ -218,7 +218,7 @@ impl Controllers {
     }
 
     pub(super) fn clear_polls(&mut self) {
-        self.iter_mut().for_each(|controller| controller.queue.clear_polls());
+        self.iter_mut().for_each(Device::handle_reroute);
         self.watchdogs.clear();
     }
 

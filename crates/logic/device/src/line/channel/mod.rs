@@ -1,5 +1,6 @@
 //! One place for a connection: opening it, filling it with requests, and replacing it.
 
+mod carrying;
 mod ending;
 mod opening;
 mod probes;
@@ -9,6 +10,7 @@ use std::net::SocketAddr;
 
 use qgate_types::{Instant, WriteSource};
 
+use self::carrying::Adoption;
 use self::ending::Ending;
 use self::probes::probe;
 use self::requests::keep_alive_at;
@@ -26,6 +28,8 @@ pub(crate) struct Channel {
     pub(crate) dialer: Dialer,
     /// Boxed, since each exchange takes it out and puts it back.
     pub(crate) connection: Option<Box<DeviceConnection>>,
+    /// An old leader's connection, which is about to become that.
+    adoption: Option<Box<Adoption>>,
     /// The cell's shared address and port, if the connection comes from there.
     shared_source: Option<SocketAddr>,
     /// That address has been away since the connection was made, so another node has ended it.
@@ -53,6 +57,7 @@ impl Channel {
         Self {
             dialer: Dialer::new(socket),
             connection: None,
+            adoption: None,
             shared_source: None,
             is_superseded: false,
             unknown_source: None,
@@ -122,6 +127,7 @@ impl Channel {
         if let Some(connection) = self.connection.take() {
             self.end(step, *connection, Ending::Retired);
         }
+        self.abandon_adoption(step);
         self.dialer.reset(step.sockets);
         self.was_turned_away = false;
     }
@@ -195,6 +201,9 @@ impl Channel {
 
     /// When the channel next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, profile: &Profile, mode: ChannelMode) -> Instant {
+        if let Some(adoption) = &self.adoption {
+            return adoption.due_at();
+        }
         let Some(connection) = &self.connection else {
             return self.goal(mode).map_or(Instant::NEVER, |_| self.dialer.due_at());
         };
@@ -277,7 +286,7 @@ impl Channel {
             }
             connection.send(step, &mut self.batch)?;
         }
-        Ok(connection.flights().all(|flight| flight.job.is_probe()).then_some(Ending::Retired))
+        Ok(self.retire(step, connection).then_some(Ending::Retired))
     }
 
     fn add_probe(&mut self, step: &Step<'_>, connection: &DeviceConnection) {

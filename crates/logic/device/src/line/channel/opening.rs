@@ -9,7 +9,7 @@ use crate::line::connection::DeviceConnection;
 use crate::line::dialer::{End, Goal, Handshake};
 use crate::line::pace::Need;
 use crate::line::profile::RoundTrips;
-use crate::line::sockets::DialError;
+use crate::line::sockets::{DialError, SocketPath};
 use crate::line::step::Step;
 use crate::line::timing::RETEST_AFTER;
 
@@ -21,7 +21,27 @@ impl Channel {
         }
     }
 
+    /// Takes a socket that is established.
+    pub(super) fn open(
+        &mut self,
+        step: &mut Step<'_>,
+        path: SocketPath,
+        is_shared: bool,
+    ) -> &mut DeviceConnection {
+        let socket = self.dialer.socket;
+        step.profile.round_trips.note(step.sockets.least_round_trip(socket));
+        let connection = DeviceConnection::new(socket, path, step);
+        self.shared_source = is_shared.then_some(path.source);
+        self.is_superseded = false;
+        step.profile.health.connects += 1;
+        step.profile.connected_at = step.now;
+        self.connection.insert(Box::new(connection))
+    }
+
     pub(super) fn dial(&mut self, step: &mut Step<'_>, mode: ChannelMode) {
+        if self.adopt(step, mode) {
+            return;
+        }
         let Some(goal) = self.goal(mode) else { return self.dialer.reset(step.sockets) };
         if self.carries_writes() && std::mem::take(&mut step.profile.must_reconnect) {
             self.dialer.reset(step.sockets);
@@ -60,14 +80,7 @@ impl Channel {
         };
         let is_shared = goal == Goal::Connect(Some(path.source));
         if end == End::Connected {
-            let socket = self.dialer.socket;
-            step.profile.round_trips.note(step.sockets.least_round_trip(socket));
-            let connection = DeviceConnection::new(socket, path, step);
-            self.connection = Some(Box::new(connection));
-            self.shared_source = is_shared.then_some(path.source);
-            self.is_superseded = false;
-            step.profile.health.connects += 1;
-            step.profile.connected_at = step.now;
+            self.open(step, path, is_shared);
         }
         let superseded = match end {
             End::Refused => None,

@@ -11,11 +11,13 @@
 //! | `unanswered` | Whether the device never answered a write that has timed out |
 //! | `inquiry`, `lost_answers` | Repairing lost packets |
 //! | `datagrams` | What differs by UDP |
+//! | `carrying` | Going on at another node |
 //! | `closing` | Ending all the requests at once |
 
 mod arrival;
 mod by_id;
 mod by_order;
+mod carrying;
 mod closing;
 mod datagrams;
 mod inquiry;

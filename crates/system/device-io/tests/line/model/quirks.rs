@@ -132,7 +132,7 @@ fn an_idle_close_is_mended_ahead_of_demand_and_keep_alive_prevents_it() {
     assert_eq!(rig.write(1), Fate::Answered);
     rig.follow_advice("idle_close_ms");
     rig.run_for(1000 * MS);
-    assert_eq!((rig.report().connects, rig.report().diagnosis), (3, None));
+    assert_eq!((rig.report().connects, rig.report().diagnosis), (2, None));
     assert_eq!(device.log.all().len(), 1, "the advice feeds no watchdog");
 
     let mut rig = Rig::new(device.address, |it| it.settle = 100 * MS);

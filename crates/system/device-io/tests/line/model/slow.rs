@@ -85,7 +85,7 @@ fn without_max_connections_a_commanded_device_has_one_connection_and_advice() {
 
     rig.follow_advice("max_connections");
     assert!((0..4).all(|_| rig.read(1) == Fate::Answered));
-    assert_eq!((rig.report().connects, rig.report().diagnosis), (3, None));
+    assert_eq!((rig.report().connects, rig.report().diagnosis), (2, None));
 }
 
 #[test]

@@ -216,15 +216,42 @@ fn a_device_that_takes_one_client_loses_nothing_to_stations_that_connect_for_eac
 }
 
 #[test]
-fn a_drive_keeps_its_connection_when_it_is_renamed() {
+fn a_drive_keeps_its_connection_under_new_settings_unless_its_framing_changes() {
     let device = Device::on_connection(Peer::behave);
     let mut rig = Rig::new(device.address, |_| {});
-    for (timeout, connects) in [(TIMEOUT, 1), (2 * TIMEOUT, 2)] {
+    type Change = fn(&mut Controller);
+    let changes: [(Change, u64); 7] = [
+        (|it| it.name = "hoist".into(), 1),
+        (|it| it.timeout = 2 * TIMEOUT, 1),
+        (|it| it.max_connections = Some(2), 1),
+        (|it| it.max_in_flight = 4, 1),
+        (|it| (it.max_in_flight, it.gap) = (1, MS), 1),
+        (|it| it.answers_reads = false, 1),
+        (|it| (it.answers_reads, it.fixed_transaction) = (true, Some(7)), 2),
+    ];
+    let mut settings = Controller { address: device.address.into(), ..Controller::default() };
+    for (change, connects) in changes {
         assert_eq!(rig.write(1), Fate::Answered);
-        let (name, address) = ("hoist".into(), device.address.into());
-        rig.device.reconfigure_line(Controller { name, address, timeout, ..Controller::default() });
+        let in_flight = rig.queue_write(1, AMPLE);
+        rig.drive();
+        change(&mut settings);
+        rig.device.reconfigure_line(settings.clone());
+        assert_eq!(rig.fate(&in_flight), Fate::Answered);
         assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, connects));
     }
+}
+
+#[test]
+fn a_kept_connection_goes_by_the_new_timeout() {
+    let device = Device::on_request(async |peer, request| {
+        sleep(if request.unit == 2 { TIMEOUT * 3 / 2 } else { MS }).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |it| it.timeout = TIMEOUT);
+    assert_eq!(rig.write(1), Fate::Answered);
+    let (address, timeout) = (device.address.into(), 2 * TIMEOUT);
+    rig.device.reconfigure_line(Controller { address, timeout, ..Controller::default() });
+    assert_eq!((rig.write(2), rig.report().connects), (Fate::Answered, 1));
 }
 
 #[test]

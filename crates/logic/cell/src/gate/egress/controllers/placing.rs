@@ -122,6 +122,10 @@ impl Controllers {
         self.slots.iter().map(|it| it.config.transit_max).max().unwrap_or_default()
     }
 
+    pub(in crate::gate) fn any(&self, is_so: impl Fn(&Device) -> bool) -> bool {
+        self.slots.iter().any(is_so)
+    }
+
     /// Whether another node may still send a write to any of them.
     pub(in crate::gate) fn are_contested(&self, now: Instant) -> bool {
         self.slots.iter().any(|it| it.holds.is_contested(now, &it.config))

@@ -1,0 +1,121 @@
+//! A controller's connection goes along when the lead moves by plan, and only then.
+
+use qgate_sim::{Fault, Moment, Parting, Settings, World, ms, us};
+
+use crate::{A, B, C, FOR_GOOD, deliveries, forwards, lost_writes, passes, plant};
+
+/// A cell whose first controller has been written to through C, with that controller's connection.
+fn cell(settings: Settings, seed: u64) -> (World, Option<usize>) {
+    let mut world = plant(Settings { source_addresses: true, ..settings }, seed);
+    assert!(forwards(&mut world, C));
+    let connection = world.shared_connection(0);
+    assert!(connection.is_some());
+    (world, connection)
+}
+
+#[test]
+fn it_lasts_through_a_rolling_restart_under_load() {
+    for (seed, lacks_ids) in (0..8).zip([false, true].into_iter().cycle()) {
+        let usual = Settings { lacks_ids, floating_addresses: true, ..Settings::default() };
+        let mut world = plant(Settings { source_addresses: true, ..usual }, seed);
+        world.write_floating(0).unwrap();
+        world.run_for(ms(200));
+        let (connection, mut leaders) = (world.shared_connection(0), [false; 3]);
+        for node in [A, B, C, A] {
+            world.inject(Fault::Shutdown(node), ms(1_500));
+            for step in 0..1_000 {
+                [World::write_floating, World::poll_floating][step % 2](&mut world, 0).unwrap();
+                world.run_for(ms(7));
+                world.leader(0).inspect(|&it| leaders[it] = true);
+            }
+            assert_eq!(world.shared_connection(0), connection, "seed {seed}, node {node}");
+        }
+        assert!(leaders.iter().filter(|&&it| it).count() > 1);
+        let history = passes(world);
+        assert!(lacks_ids || lost_writes(&history, usize::MAX).is_empty(), "seed {seed}");
+    }
+}
+
+/// The checkers find a write that runs late or out of order, should it go along.
+#[test]
+fn one_with_a_write_on_its_way_is_ended_by_a_handshake() {
+    for (fault, seed) in [Fault::StallPath(A), Fault::CutController(A, 0)].into_iter().zip(0..) {
+        for delay in 0..30 {
+            let (mut world, connection) = cell(Settings::default(), seed);
+            world.inject(Fault::Shutdown(A), FOR_GOOD);
+            world.inject(fault, ms(400));
+            world.run_for(us(100 * delay));
+            let write = world.write(C, 0).unwrap();
+            world.run_for(ms(300));
+            assert!(forwards(&mut world, C));
+            let is_kept = world.shared_connection(0) == connection;
+            let history = passes(world);
+            assert!(!is_kept || deliveries(&history, write) == 1, "{fault:?} after {delay}");
+        }
+    }
+}
+
+#[test]
+fn a_fault_at_any_moment_of_the_move_breaks_no_promise() {
+    let faults = |node| [Fault::Pause(node, Moment::Now), Fault::Kill(node, Moment::Now)];
+    for (fault, delay) in
+        [A, B].into_iter().flat_map(faults).flat_map(|it| [it; 25].into_iter().zip(0..))
+    {
+        let (mut world, _) = cell(Settings::default(), delay);
+        world.set_loaded(true);
+        world.inject(Fault::Shutdown(A), ms(500));
+        world.run_for(us(200 * delay));
+        world.inject(fault, ms(70));
+        world.run_for(ms(200));
+        passes(world);
+    }
+}
+
+#[test]
+fn a_failover_makes_a_new_one() {
+    let (mut world, connection) = cell(Settings::default(), 0);
+    world.inject(Fault::Pause(A, Moment::Now), ms(300));
+    world.run_for(ms(200));
+    assert!(forwards(&mut world, C));
+    assert_ne!(world.shared_connection(0), connection);
+}
+
+#[test]
+fn so_does_a_node_that_may_not_repair_sockets() {
+    for node in [A, B] {
+        let (mut world, connection) = cell(Settings::default(), 0);
+        world.forbid_repair(node);
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(30));
+        assert!(forwards(&mut world, C));
+        assert_ne!(world.shared_connection(0), connection);
+    }
+}
+
+/// A drive must stop with the plant, and not only once its keepalives have found out.
+#[test]
+fn one_that_nobody_adopts_is_reset() {
+    for delay in 0..40 {
+        let (mut world, _) = cell(Settings::default(), delay);
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(us(100 * delay));
+        [B, C].into_iter().for_each(|node| world.inject(Fault::Shutdown(node), FOR_GOOD));
+        world.run_for(ms(700));
+        assert_eq!(world.shared_connection(0), None, "after {delay}");
+    }
+}
+
+#[test]
+fn the_device_sees_the_loss_of_a_station_that_leaves_around_the_move() {
+    for (node, delay) in [A, C].into_iter().flat_map(|it| (0..20).map(move |at| (it, at))) {
+        let mut world = plant(Settings { source_addresses: true, ..Settings::default() }, delay);
+        let write = world.write(node, 0).unwrap();
+        world.run_for(ms(500));
+        let connection = world.shared_connection(0);
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(us(200 * delay));
+        world.part(write, Parting::Closes);
+        world.run_for(ms(5_000));
+        assert_ne!(world.shared_connection(0), connection, "through {node} after {delay}");
+    }
+}
