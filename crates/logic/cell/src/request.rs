@@ -102,7 +102,9 @@ pub enum Event {
 pub struct Inheritance {
     /// What that holder has said of it.
     pub notes: NotedConnection,
-    /// When that holder was last heard.
+    /// The link to that holder.
+    pub holder: PeerId,
+    /// When it was last heard.
     pub heard_at: Instant,
     /// Its writes in the log, from its oldest open request on.
     pub logged: Vec<LoggedWrite>,

@@ -8,7 +8,9 @@ use crate::entry::{FrameEntry, FrameState, OpenPoll, Told, Unjudged, WaitingWrit
 use crate::input::{Dated, Framing};
 use crate::order::waits_out_polls;
 use crate::pairing::{FrameRole, NewFrame, digest};
-use crate::{Admitted, Header, LateAt, ReadError, Scratch, Session, Socket, Way, WriteTerms};
+use crate::{
+    Admitted, Dating, Header, LateAt, ReadError, Scratch, Session, Socket, Way, WriteTerms,
+};
 
 /// Enough for a socket's usual buffer, and an end if the station goes on sending.
 const DRAINING_READS_MAX: usize = 256;
@@ -60,6 +62,9 @@ impl Session {
         let result = self.input.read(now, socket, scratch, &self.settings);
         let result = result.and_then(|read| {
             let Some(mut read) = read else { return Ok(None) };
+            if self.freshness.age.contest.is_some() && self.freshness.dating == Dating::Own {
+                self.freshness.age.mind_contest(now.instant, socket.state().has_reordered.into());
+            }
             let mut has_looked = false;
             while let Some(mut dated) = self.input.next_frame(&mut read, &self.settings)? {
                 if self.freshness.proof().held_since().is_some() && !self.revise(&mut dated) {

@@ -92,6 +92,11 @@ impl Freshness {
         self.age.doubt_since(now, since);
     }
 
+    /// Notes that no former holder can draw its segments any longer.
+    pub fn end_contest(&mut self) {
+        self.age.contest = None;
+    }
+
     /// Whether it may hold a backlog.
     pub fn is_in_doubt(&self) -> bool {
         self.dating == Dating::Own && self.age.is_draining() || self.age.held_since().is_some()

@@ -92,6 +92,7 @@ impl Session {
         self.freshness.begin_at(clear_at);
         self.freshness.resume(notes.round_trip, notes.answers_probes);
         self.freshness.age.doubt_since(now.instant, expired);
+        self.freshness.age.contest = Some(0);
         if notes.is_small_stack() {
             self.freshness.age.doubt_answers(now.instant);
         }

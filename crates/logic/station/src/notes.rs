@@ -92,6 +92,8 @@ pub(crate) struct Unnoted {
     next: u32,
     /// How many of the unsent bytes the notes have.
     pub(crate) sendable: usize,
+    /// No reply has been told to leave since the last note.
+    pub(crate) is_framed: bool,
     progress: Option<Progress>,
     clear_at: Instant,
 }
@@ -151,10 +153,8 @@ impl Session {
 
     /// Whether it has replies that are to leave now, and that no note has.
     pub fn has_unnoted_replies(&self) -> bool {
-        self.must_send()
-            && self.input.unnoted.as_ref().is_some_and(|it| {
-                it.sendable < self.output.unsent.len() || self.has_unframed_replies()
-            })
+        let lacks = |it: &Unnoted| !it.is_framed || it.sendable < self.output.unsent.len();
+        self.must_send() && self.input.unnoted.as_deref().is_some_and(lacks)
     }
 
     /// Frames the replies that are to leave, and has `post` send the peers whatever is new.
@@ -177,7 +177,7 @@ impl Session {
             unnoted.clear_at = self.freshness.proof().earliest_sending(at);
         }
         unnoted.read.clear();
-        unnoted.progress = Some(progress);
+        (unnoted.progress, unnoted.is_framed) = (Some(progress), true);
         (unnoted.next, unnoted.sendable) = (self.ring.next_number(), self.output.unsent.len());
         self.input.unnoted = Some(unnoted);
     }

@@ -36,6 +36,7 @@ impl Session {
     /// Has its replies so far leave with the next [`Self::write`].
     pub fn send_soon(&mut self) {
         self.output.must_send = self.has_replies();
+        self.input.unnoted.iter_mut().for_each(|it| it.is_framed = false);
     }
 
     /// Whether it has replies that are to leave now.

@@ -1,6 +1,6 @@
 //! The notes by which a station's connection outlives this node.
 
-use qgate_consensus::{Instant, Journal};
+use qgate_consensus::{Instant, Journal, PeerId, RETRY_GAP};
 use qgate_station::{FirstNote, Socket};
 
 use super::Engine;
@@ -56,6 +56,12 @@ impl<J: Journal> Engine<J> {
                 .calm_since(&self.host)
                 .is_some_and(|at| now >= at + self.timing().deadline)
         })
+    }
+
+    /// Whether a former `holder` may yet draw stations' packets, unaware that it has lost its addresses.
+    pub fn may_draw_stations(&self, now: Instant, holder: PeerId) -> bool {
+        let liveness = &self.host.link(holder).liveness;
+        !liveness.has_ended() && liveness.alive_for(now) < RETRY_GAP
     }
 
     fn post_noting(&mut self, id: u64, noting: &Noting<'_>) {

@@ -40,7 +40,7 @@ struct Takeover {
     /// After this an answer could reach a station that has timed out.
     ends_at: Instant,
     remind_at: Instant,
-    is_proved: bool,
+    proved_at: Option<Instant>,
     has_lost_nothing: bool,
     clock: HolderClock,
     /// How many of the station's bytes have been taken from copies.
@@ -59,7 +59,7 @@ impl<N: Network> Stations<N> {
         &mut self,
         engine: &mut Engine<impl Journal>,
         controller: ControllerId,
-        Inheritance { notes, heard_at, logged, clock }: Inheritance,
+        Inheritance { notes, holder, heard_at, logged, clock }: Inheritance,
     ) {
         let port = self.floating_port(controller).filter(|&it| self.ports[it].is_listening());
         let (Some(port), now) = (port, self.network.now()) else { return };
@@ -74,12 +74,13 @@ impl<N: Network> Stations<N> {
             Ok(Some(slot)) => {
                 let it = &mut self.endpoints[slot];
                 it.flow = Flow::Unproved;
+                self.keeping.contested.insert(it.id, holder);
                 let ends_at = heard_at + engine.sessions()[it.id].freshness.proof().limit();
                 let takeover = Some(Box::new(Takeover {
                     state,
                     ends_at,
                     remind_at: now.instant,
-                    is_proved: false,
+                    proved_at: None,
                     has_lost_nothing: notes.has_lost_nothing(),
                     clock,
                     copied: 0,
@@ -143,22 +144,25 @@ impl<N: Network> Stations<N> {
         slot: usize,
         takeover: &mut Takeover,
     ) -> io::Result<bool> {
-        let Takeover { state, ends_at, remind_at, is_proved, has_lost_nothing, clock, copied } =
+        let Takeover { state, ends_at, remind_at, proved_at, has_lost_nothing, clock, copied } =
             takeover;
         let Endpoint { id, port, station, ref mut socket, ref mut flow, .. } = self.endpoints[slot];
         // Until then its station would answer to the former holder.
         let may_remind = now >= *remind_at && engine.is_announced(self.ports[port].plan.controller);
         let next_reminder_at = now + waited.max(REMINDER_GAP_MIN).min(ends_at.since(now) / 2);
         let (session, segments) = (&mut engine.sessions()[id], socket.state().bare_segments);
-        *is_proved = *is_proved || socket.unacknowledged() < state.unacknowledged.len() as u64;
-        if session.has_hung_up() && !*is_proved {
+        if proved_at.is_none() && socket.unacknowledged() < state.unacknowledged.len() as u64 {
+            *proved_at = Some(now);
+        }
+        let is_proved = proved_at.is_some();
+        if session.has_hung_up() && !is_proved {
             return Err(io::Error::other("its station had left"));
         } else if now >= *ends_at {
-            let what = if *is_proved { "some of its bytes are lost" } else { "it doesn't answer" };
+            let what = if is_proved { "some of its bytes are lost" } else { "it doesn't answer" };
             return Err(io::Error::other(what));
-        } else if !*is_proved && segments > DISCARDED_MAX {
+        } else if !is_proved && segments > DISCARDED_MAX {
             return Err(io::Error::other("its station has had replies that the notes lack"));
-        } else if !*is_proved {
+        } else if !is_proved {
             if may_remind {
                 *remind_at = next_reminder_at;
                 session.handle_reminder(now);
@@ -170,7 +174,9 @@ impl<N: Network> Stations<N> {
         let origin = state.sequences[0];
         for (at, bytes) in self.network.overheard(socket, origin.wrapping_add(*copied)) {
             let (offset, len) = (*copied, bytes.len() as u32);
-            if let Some(at) = at.and_then(|(process, at)| clock.convert(process, at)) {
+            // By the proof the station sent here, so a copy that came later has lain in some queue.
+            let at = at.and_then(|(process, at)| clock.convert(process, at));
+            if let Some(at) = at.filter(|&it| Some(it) <= *proved_at) {
                 session.date_inherited(offset as usize, at);
             }
             N::inject(

@@ -4,9 +4,10 @@
 //! posts its notes, sends the peers' packets, and only then lets those go. Nothing waits for a peer, and
 //! nothing here is needed for a right answer. An heir whose notes lack something finds that out, and resets.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qgate_cell::{ControllerId, Engine, Instant, Journal, Sessions};
+use qgate_cell::{ControllerId, Engine, Instant, Journal, PeerId, Sessions};
 use qgate_station::{Session, Socket};
 use qgate_types::{MEMORY, RETRY_GAP};
 
@@ -32,6 +33,8 @@ pub(super) struct Keeping {
     /// Those that are to be reset unless they turn out to have an heir, and until when that is awaited.
     to_reset: Vec<(u64, Instant)>,
     pub(super) unsettled: Vec<Unsettled>,
+    /// The inherited ones whose former holders may yet draw their packets.
+    pub(super) contested: BTreeMap<u64, PeerId>,
     has_posted: bool,
 }
 
@@ -42,6 +45,14 @@ pub(super) struct Guard {
     read_end: u32,
     renew_at: Instant,
     is_listed: bool,
+}
+
+impl Keeping {
+    fn unsettle(&mut self, id: u64, now: Instant) {
+        if self.unsettled.iter().all(|it| it.id != id) {
+            self.unsettled.push(Unsettled::new(id, now));
+        }
+    }
 }
 
 impl<N: Network> Stations<N> {
@@ -59,7 +70,15 @@ impl<N: Network> Stations<N> {
     /// which lasts for one request costs nothing.
     pub(super) fn review_keeping(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
         let it = &self.endpoints[slot];
+        let is_over = |&holder: &PeerId| !engine.may_draw_stations(self.now, holder);
+        if self.keeping.contested.get(&it.id).is_some_and(is_over) {
+            self.keeping.contested.remove(&it.id);
+            engine.sessions()[it.id].freshness.end_contest();
+        }
         let session = &engine.peek_sessions()[it.id];
+        if session.freshness.proof().held_since().is_some() {
+            self.keeping.unsettle(it.id, self.now);
+        }
         // The open requests of a new beginning would be lost to an heir.
         let delay = RENEWAL_GAP * u32::from(!session.is_quiet());
         if !self.is_to_be_kept(it, session) {
@@ -233,9 +252,7 @@ impl<N: Network> Stations<N> {
         let now = self.network.instant();
         if now.since(since) > session.timing().wire_margin() {
             session.freshness.doubt_since(now, since);
-            if self.keeping.unsettled.iter().all(|it| it.id != id) {
-                self.keeping.unsettled.push(Unsettled::new(id, now));
-            }
+            self.keeping.unsettle(id, now);
         }
     }
 }

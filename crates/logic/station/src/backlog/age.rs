@@ -23,6 +23,8 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
 const REPEAT_ROOM: Duration = Duration::from_millis(230);
 /// The kernel then seldom has cause for a keepalive.
 const INTERVAL_MAX: Duration = Duration::from_millis(900);
+/// A proof is then younger than any repeat.
+const CONTESTED_INTERVAL_MAX: Duration = Duration::from_millis(140);
 /// After trouble, a backlog may follow as it is acknowledged. So many rounds leave room for all of it.
 const DRAINING_ROUNDS: u32 = 16;
 /// By then even a small stack has repeated what it sent into a cut that cost it no reset.
@@ -100,6 +102,8 @@ pub struct Age {
     /// The gate has kept the station's requests waiting since the first time, until the drain ends. It has
     /// done so again since the second, which will take a further drain.
     held_since: [Option<Instant>; 2],
+    /// Set while a former holder may draw the station's segments, to how many had come out of order.
+    pub(crate) contest: Option<u32>,
 }
 
 /// The rounds of probes that must show no missing bytes, since a station sends more of its backlog
@@ -135,6 +139,7 @@ impl Age {
             drain: None,
             hides_until: Instant::default(),
             held_since: [None; 2],
+            contest: None,
         }
     }
 
@@ -209,7 +214,8 @@ impl Age {
     /// How long an idle connection goes without a probe.
     pub fn interval(&self) -> Duration {
         let limit = self.limit();
-        limit.saturating_sub(REPEAT_ROOM).clamp(limit / 4, limit / 2).min(INTERVAL_MAX)
+        let most = if self.contest.is_some() { CONTESTED_INTERVAL_MAX } else { INTERVAL_MAX };
+        limit.saturating_sub(REPEAT_ROOM).clamp(limit / 4, limit / 2).min(most)
     }
 
     /// For how long a station that has answered before has failed to, once that has cost it its proof.
@@ -261,6 +267,17 @@ impl Age {
                     (DRAINING_ROUNDS, self.looked.map(|it| it.1.expected));
                 self.drain = Some(Drain { rounds_left, quiet_rounds: 0, began_at: now, expected });
             }
+        }
+    }
+
+    /// Takes a read in a contest, after so many segments out of order. Bytes that may be a repeat may have
+    /// reached the former holder first, so they are as old as the proof.
+    pub(crate) fn mind_contest(&mut self, now: Instant, reordered: u32) {
+        let has_filled_gap = self.contest.replace(reordered) != Some(reordered);
+        let follows_silence = now >= self.reads[1].at.max(self.clear_at) + REPEAT_MIN;
+        if (has_filled_gap || follows_silence || self.is_draining()) && self.held_since().is_none()
+        {
+            self.doubt_since(now, self.clear_at);
         }
     }
 

@@ -187,3 +187,14 @@ fn a_write_behind_a_withheld_acknowledgement_counts_from_that() {
     rig.send(&command(1, 1));
     assert_eq!(ages(&mut rig), [(1, 30)]);
 }
+
+#[test]
+fn a_reply_that_waits_for_an_earlier_one_needs_no_further_note() {
+    let mut holder = Holder::new(SETTINGS);
+    holder.ask(&poll(0, 1));
+    let second = holder.ask(&command(0, 2));
+    holder.rig.end_by(&second, Reply::Answer(second.pdu[..].into()), qgate_types::Instant::NEVER);
+    holder.rig.session.send_soon();
+    holder.note();
+    assert!(!holder.rig.session.has_unnoted_replies());
+}

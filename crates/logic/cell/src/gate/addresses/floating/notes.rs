@@ -3,7 +3,7 @@
 //! The holder posts them to both peers. Only the holder of the very next epoch may use them, and only once.
 //! It then knows every write of the old epoch that can run, since those precede its own record in the log.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -47,6 +47,13 @@ struct Kept {
 impl Notes {
     pub(super) fn handle_behind(&mut self, peer: PeerIndex) {
         self.is_behind[peer] = true;
+    }
+
+    /// Whether a peer has `stations`, and an heir could carry on all of them.
+    pub(super) fn has_all(&self, peer: PeerIndex, stations: &BTreeSet<SocketAddr>) -> bool {
+        let whole = self.kept[peer].values().filter(|it| it.notes.is_whole());
+        let whole = BTreeSet::from_iter(whole.map(|it| it.notes.station()));
+        !stations.is_empty() && stations.is_subset(&whole)
     }
 
     /// Forgets a peer's connections, since some of their notes may be lost.
@@ -164,8 +171,8 @@ impl Floating {
             find_logged(consensus.log(), &kept),
         );
         for (Kept { notes, .. }, logged) in kept.into_iter().zip(logged) {
-            let clock = self.notes.clocks[peer];
-            let inheritance = Box::new(Inheritance { notes, heard_at, logged, clock });
+            let (holder, clock) = (consensus.peer_id(peer), self.notes.clocks[peer]);
+            let inheritance = Box::new(Inheritance { notes, holder, heard_at, logged, clock });
             host.events.push_back(Event::Inherit { controller, inheritance });
         }
         stations
