@@ -158,6 +158,11 @@ pub(crate) enum Trouble {
     )]
     PollIgnored { unit: u8, read: String },
     #[error(
+        "unit {unit} ends the connection on a station's read {read}, so that is only tried now and \
+         then; correct the station, or to try it every time, set back_off_dead_units = false"
+    )]
+    PollEndsConnection { unit: u8, read: String },
+    #[error(
         "unit {0} gave a reply of the wrong size or address, which passed only after timeout_ms; \
          if it speaks Enron Modbus, set enron = true"
     )]
@@ -237,7 +242,8 @@ pub(crate) struct Diagnostics {
     excused_from: [Option<Instant>; Circumstance::Ordinary as usize + 1],
     /// The unit of the latest write and how many in a row a gateway has failed, and when.
     gateway_failures: Option<((u8, u32), Instant)>,
-    dead_unit_time: Option<Duration>,
+    /// How long it last took to give exception 11, if it ever has.
+    pub(crate) dead_unit_time: Option<Duration>,
     /// How many writes in a row have had exception 4, and since when.
     failed_writes: u32,
     failing_since: Instant,
@@ -454,9 +460,11 @@ impl Trouble {
     }
 
     pub(crate) fn poll_ignored(unit: u8, pdu: &[u8]) -> Self {
-        let by_function = || format!("with function {}", pdu[0]);
-        let read = Span::read_by(pdu).map_or_else(by_function, |span| format!("of {span}"));
-        Self::PollIgnored { unit, read }
+        Self::PollIgnored { unit, read: describe_read(pdu) }
+    }
+
+    pub(crate) fn poll_ends_connection(unit: u8, pdu: &[u8]) -> Self {
+        Self::PollEndsConnection { unit, read: describe_read(pdu) }
     }
 
     /// Whether a device that hangs would cause it.
@@ -468,6 +476,11 @@ impl Trouble {
     pub(crate) fn is_outage(&self) -> bool {
         matches!(self, Self::Unreachable(_) | Self::TurnedAway)
     }
+}
+
+fn describe_read(pdu: &[u8]) -> String {
+    let by_function = || format!("with function {}", pdu[0]);
+    Span::read_by(pdu).map_or_else(by_function, |span| format!("of {span}"))
 }
 
 fn fresh_connection_hint(settings: &Controller) -> String {

@@ -109,6 +109,7 @@ impl Connections {
         if health.fails_successor() && self.source == WriteSource::Own {
             step.note(Trouble::FailsSuccessor);
         }
+        step.profile.units.forget_old_polls(step.now);
         self.report_silence(step);
         self.judge_speed(step);
     }
@@ -228,6 +229,7 @@ impl Connections {
         let settings = self.new_settings.take().map_or_else(|| profile.settings.clone(), |it| *it);
         if settings.address != profile.settings.address || self.aim.is_outdated() {
             (profile.familiar, profile.read_whole) = Default::default();
+            profile.health.dead_unit_time = None;
             self.readers = Readers::new();
         }
         if settings.address != profile.settings.address {

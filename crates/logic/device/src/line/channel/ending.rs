@@ -7,6 +7,7 @@ use super::{Channel, has_worked, is_on_trial};
 use crate::Supersedes;
 use crate::border::LineEvent;
 use crate::line::connection::DeviceConnection;
+use crate::line::flight::Job;
 use crate::line::health::Trouble;
 use crate::line::sockets::{Parting, SocketId};
 use crate::line::step::Step;
@@ -43,6 +44,12 @@ impl Channel {
             Ending::Failed(_) if peer_closed && connection.closes_by.is_some() => {
                 step.profile.probe.note_close();
                 Ending::Spent
+            }
+            Ending::Failed(ref trouble)
+                if (peer_closed || matches!(trouble, Trouble::Garbled(_)))
+                    && let Some(trouble) = blame_poll(step, &connection) =>
+            {
+                Ending::Failed(trouble)
             }
             Ending::Failed(trouble) if peer_closed => {
                 step.profile.probe.note_hang_up(now, was_probing);
@@ -113,6 +120,7 @@ impl Channel {
             }
             Trouble::Unacknowledged => self.dialer.failing_since = waiting_since,
             Trouble::SingleUse if !step.profile.reuse.is_disproved() => return,
+            Trouble::PollEndsConnection { .. } => {}
             _ if has_worked => {}
             // The unit that could have shown the connection to work wasn't asked.
             _ if !peer_closed
@@ -131,6 +139,25 @@ impl Channel {
         }
         self.note_outage(step, trouble);
     }
+}
+
+/// Holds the end of `connection` against the poll that the device was at, if any. Says if that is
+/// now held back.
+fn blame_poll(step: &mut Step<'_>, connection: &DeviceConnection) -> Option<Trouble> {
+    let (profile, job) = (&mut *step.profile, &connection.flights().next()?.job);
+    if !(matches!(job, Job::Poll(_)) && profile.settings.back_off_dead_units) {
+        return None;
+    }
+    let (unit, waited) = (job.unit(), profile.settings.timeout + profile.settings.settle);
+    let is_again = profile.units.may_end_connection(unit, job.pdu());
+    if profile.units.note_ending(unit, job.pdu(), step.now, waited) {
+        return Some(Trouble::poll_ends_connection(unit, job.pdu()));
+    }
+    // Only another answer tells such a poll from a device that fails.
+    if is_again && profile.may_witness(unit) && profile.can_vet_connections() {
+        profile.units.witness = Some(unit);
+    }
+    None
 }
 
 /// Why the device has ended a connection.

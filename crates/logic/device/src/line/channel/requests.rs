@@ -1,6 +1,8 @@
 //! What a channel sends next: the queue's requests, and reads of the line's own.
 
 use qgate_chain::DropReason;
+use qgate_modbus::Exception;
+use qgate_modbus::function::EXCEPTION_BIT;
 use qgate_types::Instant;
 
 use super::Channel;
@@ -8,6 +10,7 @@ use super::probes::{Way, is_premature, may_probe, obey, probe, probe_for_debts};
 use crate::Demand;
 use crate::line::connection::DeviceConnection;
 use crate::line::flight::Job;
+use crate::line::health::Trouble;
 use crate::line::profile::Profile;
 use crate::line::step::Step;
 use crate::request::{Accepts, Dispatch, WriteResult};
@@ -48,20 +51,33 @@ impl Channel {
     fn admit(&mut self, step: &mut Step<'_>, connection: &DeviceConnection, job: Job) -> bool {
         let is_broadcast = step.profile.is_broadcast(job.unit());
         let (units, now) = (&step.profile.units, step.now);
-        let backs_off = units.backs_off(job.unit(), job.is_write(), now)
-            || units.ignores(job.unit(), job.pdu(), now);
+        let is_skipped = units.backs_off(job.unit(), job.is_write(), now);
+        let is_held_back = units.ignores(job.unit(), job.pdu(), now);
         let reason = if step.profile.refuses(&job) {
             if job.is_probe() {
                 return false;
             }
             DropReason::Undeclared
-        } else if backs_off && !job.is_probe() || is_broadcast && !job.is_write() {
+        } else if is_skipped
+            && matches!(job, Job::Poll(_))
+            && step.profile.health.dead_unit_time.is_some()
+        {
+            // The station would wait out its timeout, and ask no other unit meanwhile.
+            let pdu = &[job.pdu()[0] | EXCEPTION_BIT, Exception::GATEWAY_NO_ANSWER.0];
+            job.finish(step, WriteResult::Answered { sent_at: now, pdu });
+            return true;
+        } else if is_held_back && !job.is_probe() {
+            if units.may_end_connection(job.unit(), job.pdu()) {
+                step.note(Trouble::poll_ends_connection(job.unit(), job.pdu()));
+            }
+            DropReason::ControllerDown
+        } else if is_skipped && !job.is_probe() || is_broadcast && !job.is_write() {
             DropReason::ControllerDown
         } else if is_premature(step, &job) {
             DropReason::ControllerBusy
         } else {
             let is_last =
-                is_broadcast || connection.shift.is_tested() || step.profile.may_misread(&job);
+                is_broadcast || connection.shift.is_tested() || step.profile.goes_last(&job);
             self.batch.push(job);
             return !is_last;
         };

@@ -373,7 +373,7 @@ impl DeviceConnection {
             Some(Barrier::Pause)
         } else if self.flights.back()?.trail.goes_again {
             Some(Barrier::Repeat)
-        } else if self.shift.is_tested() || profile.may_misread(&self.flights.back()?.job) {
+        } else if self.shift.is_tested() || profile.goes_last(&self.flights.back()?.job) {
             Some(Barrier::Unfamiliar)
         } else if self.fence_limit() <= now + ACK_POLL {
             Some(Barrier::Expiry)

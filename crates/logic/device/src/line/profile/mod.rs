@@ -176,6 +176,11 @@ impl Profile {
             && !self.read_whole.contains(&(job.pdu()[0], job.pdu().len()))
     }
 
+    /// Whether no request may follow `job` until it has ended.
+    pub(crate) fn goes_last(&self, job: &Job) -> bool {
+        self.may_misread(job) || self.units.may_end_connection(job.unit(), job.pdu())
+    }
+
     /// Notes the answer to `job`, and says whether the device may have left its body unread.
     pub(crate) fn has_misread(&mut self, job: &Job, answer: &[u8]) -> bool {
         let function = 1 << (job.pdu()[0] % EXCEPTION_BIT);

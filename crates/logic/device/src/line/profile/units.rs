@@ -1,5 +1,5 @@
-//! Keeps a dead unit behind a gateway, or a poll that is always ignored, from using up the time of
-//! the other requests.
+//! Keeps a dead unit behind a gateway, or a poll that is always ignored or ends the connection, from
+//! using up the time of the other requests.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,10 @@ use smallvec::SmallVec;
 /// For how long after a station's request the line's own reads may follow it to its unit.
 const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
+/// A poll that has failed is forgotten once no station has asked it for so long.
+const IGNORED_FOR: Duration = Duration::from_secs(900);
+/// The end of the connection can cost a write, or stop a drive. That counts like a wait of this length.
+const ENDING_COST: Duration = Duration::from_secs(8);
 
 /// The units that have failed to answer.
 ///
@@ -18,7 +22,7 @@ const IGNORED_MAX: usize = 32;
 #[derive(Default)]
 pub(crate) struct Units {
     failing: BTreeMap<u8, Failing>,
-    /// The polls that have not been answered since they timed out, oldest first.
+    /// The polls that have not been answered since they timed out or ended a connection, oldest first.
     ignored: Vec<Ignored>,
     answers: u64,
     /// When each unit was last sent a station's request, and whether any was a write.
@@ -47,6 +51,7 @@ struct Ignored {
     unit: u8,
     pdu: Vec<u8>,
     has_unit_answered: bool,
+    has_ended_connection: bool,
     back_offs: u32,
     next_at: Instant,
 }
@@ -105,6 +110,7 @@ impl Units {
                 unit,
                 pdu,
                 has_unit_answered: false,
+                has_ended_connection: false,
                 back_offs: 0,
                 next_at,
             });
@@ -115,6 +121,32 @@ impl Units {
             known.next_at = now + pause(waited, known.back_offs);
         }
         now < known.next_at
+    }
+
+    /// Notes that a connection has ended under a poll, which cost the line `waited`. Says whether that
+    /// starts or prolongs a back-off.
+    pub(crate) fn note_ending(
+        &mut self,
+        unit: u8,
+        pdu: &[u8],
+        now: Instant,
+        waited: Duration,
+    ) -> bool {
+        let has_writers = self.asked.iter().any(|it| it.2);
+        let cost = if has_writers { waited.max(ENDING_COST) } else { waited };
+        let backs_off = self.note_ignored(unit, pdu, now, cost);
+        let known = self.ignored.iter_mut().find(|it| it.unit == unit && it.pdu == pdu);
+        known.expect("it has just been noted").has_ended_connection = true;
+        backs_off
+    }
+
+    /// Whether this very poll has ended a connection, and has not been answered since.
+    pub(crate) fn may_end_connection(&self, unit: u8, pdu: &[u8]) -> bool {
+        self.ignored.iter().any(|it| it.has_ended_connection && it.unit == unit && it.pdu == pdu)
+    }
+
+    pub(crate) fn forget_old_polls(&mut self, now: Instant) {
+        self.ignored.retain(|it| now < it.next_at + IGNORED_FOR);
     }
 
     pub(crate) fn note_answer(&mut self, unit: u8) {

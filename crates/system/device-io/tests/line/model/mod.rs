@@ -11,6 +11,7 @@ mod late_replies;
 mod lengths;
 mod loss;
 mod manners;
+mod neighbours;
 mod network;
 mod odd_replies;
 mod quirks;

@@ -1,0 +1,128 @@
+//! One station's bad poll, or one dead unit, costs the others no more than it does by cable.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qgate_chain::DropReason;
+
+use super::clock::sleep;
+use super::device::Device;
+use super::{Rig, TIMEOUT};
+use crate::rig::{Dispatch, Fate, MS, Order};
+
+#[derive(Clone, Copy, Debug)]
+enum Reaction {
+    Closes,
+    Resets,
+    Garbles,
+}
+
+fn bad_poll() -> Order {
+    Order { unit: 1, pdu: vec![3, 0xff, 0, 0, 1] }
+}
+
+fn choking(reaction: Reaction, is_mended: Rc<Cell<bool>>) -> Device {
+    Device::on_request(async move |peer, request| match reaction {
+        _ if request.pdu != bad_poll().pdu || is_mended.get() => peer.answer(&request),
+        Reaction::Closes => peer.stream.close(),
+        Reaction::Resets => peer.stream.reset(),
+        Reaction::Garbles => peer.send(b"no such register\r\n"),
+    })
+}
+
+fn ask_bad_poll(rig: &mut Rig) -> Fate {
+    rig.queue.forget();
+    rig.queue.waiting.push_back(Dispatch::Poll(bad_poll()));
+    rig.fate(&bad_poll())
+}
+
+#[test]
+fn a_poll_that_ends_the_connection_is_held_back_until_the_device_takes_it() {
+    for reaction in [Reaction::Closes, Reaction::Resets, Reaction::Garbles] {
+        for (settle, max_in_flight) in [(0, 1), (0, 8), (300, 1)] {
+            let is_mended = Rc::new(Cell::new(false));
+            let device = choking(reaction, is_mended.clone());
+            let mut rig = Rig::new(device.address, |it| {
+                (it.settle, it.max_in_flight) = (settle * MS, max_in_flight);
+            });
+            for _ in 0..40 {
+                assert_eq!(rig.write(1), Fate::Answered);
+                assert_eq!(ask_bad_poll(&mut rig), Fate::Silence);
+                assert_eq!(rig.read(1), Fate::Answered);
+                rig.run_for(400 * MS);
+            }
+            assert_eq!(device.log.receipts(&bad_poll()).len(), 2, "{reaction:?}, {settle}");
+            rig.assert_advice("holding 65280");
+            is_mended.set(true);
+            rig.run_for(Duration::from_secs(32));
+            assert_eq!(ask_bad_poll(&mut rig), Fate::Answered);
+        }
+    }
+}
+
+#[test]
+fn so_it_is_if_it_leaves_no_other_request_the_time_to_be_answered() {
+    let device = choking(Reaction::Closes, Rc::default());
+    let mut rig = Rig::new(device.address, |it| it.settle = 300 * MS);
+    assert_eq!(rig.write(1), Fate::Answered);
+    (0..10).for_each(|_| assert_eq!(ask_bad_poll(&mut rig), Fate::Silence));
+    assert_eq!(device.log.receipts(&bad_poll()).len(), 3);
+}
+
+#[test]
+fn no_write_follows_such_a_poll_into_the_device() {
+    let device = choking(Reaction::Closes, Rc::default());
+    let mut rig = Rig::new(device.address, |it| it.max_in_flight = 8);
+    (0..3).for_each(|_| assert_eq!(rig.write(1), Fate::Answered));
+    rig.run_for(TIMEOUT);
+    assert_eq!(ask_bad_poll(&mut rig), Fate::Silence);
+    (0..3).for_each(|_| assert_eq!(rig.write(1), Fate::Answered));
+    rig.queue.forget();
+    rig.queue.waiting.push_back(Dispatch::Poll(bad_poll()));
+    rig.drive();
+    assert_eq!(rig.write(1), Fate::Answered);
+}
+
+#[test]
+fn a_device_that_fails_every_request_for_a_while_gets_no_poll_blamed() {
+    let is_mended = Rc::new(Cell::new(false));
+    let mended = is_mended.clone();
+    let device = Device::on_request(async move |peer, request| match mended.get() {
+        true => peer.answer(&request),
+        false => peer.stream.close(),
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    (0..5).for_each(|_| assert_eq!(ask_bad_poll(&mut rig), Fate::Silence));
+    is_mended.set(true);
+    assert_eq!(rig.write(1), Fate::Answered);
+    assert_eq!(ask_bad_poll(&mut rig), Fate::Answered);
+}
+
+#[test]
+fn a_skipped_unit_s_polls_get_exception_11_only_from_a_gateway_that_has_given_it() {
+    let exception = Fate::AnsweredWith(vec![0x83, 11]);
+    for (wait, expected) in [
+        (Some(TIMEOUT / 2), &exception),
+        (Some(TIMEOUT + 50 * MS), &exception),
+        (None, &Fate::Silence),
+    ] {
+        let device = Device::on_request(async move |peer, request| match wait {
+            _ if request.unit == 1 => peer.answer(&request),
+            Some(wait) => {
+                sleep(wait).await;
+                peer.answer_with(&request, &[request.pdu[0] | 0x80, 11]);
+            }
+            None => {}
+        });
+        let mut rig = Rig::new(device.address, |_| {});
+        for _ in 0..2 {
+            rig.read(2);
+            assert_eq!(rig.read(1), Fate::Answered);
+        }
+        let asked = device.log.all().len();
+        assert_eq!((&rig.read(2), device.log.all().len()), (expected, asked));
+        rig.write(2);
+        assert_eq!(rig.write(2), Fate::NotSent(DropReason::ControllerDown));
+    }
+}
