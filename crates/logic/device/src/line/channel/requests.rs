@@ -12,6 +12,7 @@ use crate::line::connection::DeviceConnection;
 use crate::line::flight::Job;
 use crate::line::health::Trouble;
 use crate::line::profile::Profile;
+use crate::line::sockets::SocketId;
 use crate::line::step::Step;
 use crate::request::{Accepts, Dispatch, WriteResult};
 
@@ -50,8 +51,7 @@ impl Channel {
     /// Adds `job` to the batch, or ends it unsent. Says whether another may follow it.
     fn admit(&mut self, step: &mut Step<'_>, connection: &DeviceConnection, job: Job) -> bool {
         let is_broadcast = step.profile.is_broadcast(job.unit());
-        let (units, now) = (&step.profile.units, step.now);
-        let is_skipped = units.backs_off(job.unit(), job.is_write(), now);
+        let (is_skipped, units, now) = (is_skipped(step, &job), &step.profile.units, step.now);
         let is_held_back = units.ignores(job.unit(), job.pdu(), now);
         let reason = if step.profile.refuses(&job) {
             if job.is_probe() {
@@ -129,6 +129,16 @@ impl Channel {
     }
 }
 
+/// Whether `job` is for a dead unit, and not to be sent.
+fn is_skipped(step: &mut Step<'_>, job: &Job) -> bool {
+    let (now, profile) = (step.now, &mut *step.profile);
+    let is_told_in_time =
+        profile.health.dead_unit_time.is_some_and(|it| it < profile.settings.timeout);
+    let may_defer = matches!(job, Job::Poll(_)) && is_told_in_time && profile.has_ids();
+    profile.units.backs_off(job.unit(), job.is_write(), now)
+        || may_defer && profile.units.defer_try(job.unit(), job.pdu(), now)
+}
+
 /// The read that must go before any request of the queue's, if there is one.
 fn own_read(step: &mut Step<'_>, connection: &mut DeviceConnection) -> Option<Job> {
     if let Some(probe) = connection.shift.take_probe() {
@@ -137,6 +147,12 @@ fn own_read(step: &mut Step<'_>, connection: &mut DeviceConnection) -> Option<Jo
         return probe_for_debts(step).or_else(|| connection.take_repeat());
     }
     let may_witness = !step.queue().has_writes() && may_probe(step);
+    if may_witness
+        && connection.stream.socket == SocketId::WRITES
+        && let Some((unit, pdu)) = step.profile.units.take_retry(step.now)
+    {
+        return Some(Job::Probe(unit, pdu));
+    }
     let unit = step.profile.units.witness.take_if(|_| may_witness).or_else(|| {
         let written_unit = step.queue().written_unit();
         (!step.profile.holds_writes()).then(|| connection.unanswered.take_probe(written_unit))?

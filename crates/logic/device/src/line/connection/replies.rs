@@ -276,8 +276,10 @@ impl DeviceConnection {
                 .extend(self.unanswered.take_ignored(flight).map(RequestEvent::Ignored));
         }
         profile.units.clear(job.unit(), job.pdu());
-        if job.is_probe() {
-            profile.units.last_probed = Some(job.unit());
+        match job {
+            Job::Write(..) => profile.units.note_write(now),
+            Job::Probe(unit, _) => profile.units.last_probed = Some(*unit),
+            Job::Poll(_) => {}
         }
         profile.listener.take_if(|&mut (unit, since)| {
             (unit == job.unit() || unit == 0) && since <= flight.sent_at

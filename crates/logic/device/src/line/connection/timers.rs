@@ -19,8 +19,8 @@ const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
 impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
-        let ready_at =
-            Some(self.ready_at(profile)).filter(|&at| at > now).unwrap_or(Instant::NEVER);
+        let coming = [self.ready_at(profile), profile.units.retry_at()];
+        let ready_at = coming.into_iter().filter(|&at| at > now).min().unwrap_or(Instant::NEVER);
         match self.is_idle() {
             true => ready_at.min(self.tend_at),
             false => (ready_at.min(self.due_at(profile)))

@@ -7,6 +7,8 @@ use std::time::Duration;
 use qgate_types::Instant;
 use smallvec::SmallVec;
 
+use crate::line::timing::TURNAROUND;
+
 /// For how long after a station's request the line's own reads may follow it to its unit.
 const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
@@ -44,6 +46,18 @@ struct Failing {
     next_poll_at: Instant,
     /// Only a write that fails puts off other writes.
     next_write_at: Instant,
+    /// What the last failure cost the line, and whether a write has been answered since.
+    cost: Duration,
+    has_writers: bool,
+    retry: Option<Retry>,
+}
+
+/// A poll that the line asks in its station's place. Just after a write, the next is furthest away.
+struct Retry {
+    pdu: [u8; 5],
+    at: Instant,
+    /// It waits no longer than this for a write.
+    latest: Instant,
 }
 
 /// A failure counts against a poll only if its unit has answered something else since its last.
@@ -87,6 +101,35 @@ impl Units {
     pub(crate) fn backs_off(&self, unit: u8, is_write: bool, now: Instant) -> bool {
         let next_at = |it: &Failing| if is_write { it.next_write_at } else { it.next_poll_at };
         self.failing.get(&unit).is_some_and(|failing| now < next_at(failing))
+    }
+
+    /// Says whether a poll of a unit that is due for another try should leave that to the line.
+    pub(crate) fn defer_try(&mut self, unit: u8, pdu: &[u8], now: Instant) -> bool {
+        let failing = self.failing.get_mut(&unit).filter(|it| it.back_offs > 0 && it.has_writers);
+        let (Some(failing), Ok(pdu)) = (failing, pdu.try_into()) else { return false };
+        let latest = now + 2 * failing.cost;
+        failing.retry.get_or_insert(Retry { pdu, at: latest, latest });
+        true
+    }
+
+    /// Notes that a write has been answered. The rest of a download would follow within the lull.
+    pub(crate) fn note_write(&mut self, now: Instant) {
+        for failing in self.failing.values_mut() {
+            failing.has_writers = true;
+            failing.retry.iter_mut().for_each(|it| it.at = it.latest.min(now + TURNAROUND));
+        }
+    }
+
+    /// When the line next makes such a try.
+    pub(crate) fn retry_at(&self) -> Instant {
+        let times = self.failing.values().filter_map(|it| Some(it.retry.as_ref()?.at));
+        times.min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Takes the unit and the PDU of one that is due.
+    pub(crate) fn take_retry(&mut self, now: Instant) -> Option<(u8, [u8; 5])> {
+        let mut all = self.failing.iter_mut();
+        all.find_map(|(&unit, it)| Some((unit, it.retry.take_if(|it| now >= it.at)?.pdu)))
     }
 
     /// Whether this very poll should be given back unsent.
@@ -188,6 +231,7 @@ impl Units {
     ) -> bool {
         let first = Failing { answers_at_failure: self.answers, ..Failing::default() };
         let failing = self.failing.entry(unit).or_insert(first);
+        (failing.cost, failing.has_writers, failing.retry) = (waited, false, None);
         if failing.answers_at_failure < self.answers {
             failing.answers_at_failure = self.answers;
             failing.back_offs += 1;

@@ -126,3 +126,39 @@ fn a_skipped_unit_s_polls_get_exception_11_only_from_a_gateway_that_has_given_it
         assert_eq!(rig.write(2), Fate::NotSent(DropReason::ControllerDown));
     }
 }
+
+#[test]
+fn a_dead_unit_is_tried_between_the_writes_and_is_found_when_it_is_back() {
+    let is_back = Rc::new(Cell::new(false));
+    let back = is_back.clone();
+    let device = Device::on_request(async move |peer, request| {
+        if request.unit == 1 || back.get() {
+            return peer.answer(&request);
+        }
+        sleep(300 * MS).await;
+        peer.answer_with(&request, &[request.pdu[0] | 0x80, 11]);
+    });
+    let mut rig = Rig::new(device.address, |_| {});
+    let round = |rig: &mut Rig| {
+        // The screen asks at the worst moment.
+        let poll = rig.queue_poll(2, 1);
+        rig.run_for(10 * MS);
+        let writes = [(); 3].map(|()| {
+            let write = rig.queue_write(1, 45 * MS);
+            let fate = rig.fate(&write);
+            rig.run_for(20 * MS);
+            fate
+        });
+        rig.run_for(500 * MS);
+        (rig.fate(&poll), writes)
+    };
+    for _ in 0..2 {
+        round(&mut rig);
+        assert_eq!(rig.write(1), Fate::Answered);
+    }
+    let spared = (Fate::AnsweredWith(vec![0x83, 11]), [const { Fate::Answered }; 3]);
+    (0..60).for_each(|_| assert_eq!(round(&mut rig), spared));
+    assert!(device.log.all().iter().filter(|it| it.unit == 2).count() > 4);
+    is_back.set(true);
+    assert!((0..20).any(|_| round(&mut rig).0 == Fate::Answered));
+}
