@@ -1,8 +1,8 @@
 //! The one rule by which a loop batches its work: a gap is worth its wait only where cores are short.
 //!
 //! Waking up and sending a packet cost about the same however much work they carry. A node that has
-//! its machine to itself spends its cores on short turns, and its turns lengthen by themselves once
-//! a loop is full. The more of the machine other work takes, the longer the gaps. That work may be
+//! its machine to itself never rests, since each of a write's hops would pay for that, and its turns
+//! lengthen by themselves as a loop fills. The more of the machine other work takes, the longer the gaps. That work may be
 //! other nodes, a tunnel that carries this node's packets, or a hypervisor's other guests.
 //!
 //! A gap pays only if something may join the batch, so there are none until requests overlap, and no
@@ -23,10 +23,7 @@ use qgate_types::{Instant, PATIENCE, Timing};
 const CROWDING: Range<f32> = 0.33..0.4;
 /// With fewer connections busy at once, a long turn would gather too little to save anything.
 const MANY_CONNECTIONS: usize = 8;
-/// With this many it's a flood. Turns are then so full that a rest saves little CPU, and costs each of a
-/// write's hops its time.
-const FLOOD_CONNECTIONS: usize = 24;
-/// At any other load, shorter turns would save the writes little time for their CPU.
+/// Where other work shares the cores, shorter turns would save the writes little time for their CPU.
 const TURN_GAP_MIN: Duration = Duration::from_micros(200);
 /// Longer ones would save little more. A write waits for about three of them.
 const TURN_GAP_MAX: Duration = Duration::from_millis(2);
@@ -47,10 +44,9 @@ pub struct Pace {
     /// How many busy connections are many.
     many: usize,
     cores: CoreUse,
-    /// Until when several connections count as busy at once, until when many do, and a flood's.
+    /// Until when several connections count as busy at once, and until when many do.
     several_until: Instant,
     many_until: Instant,
-    flood_until: Instant,
     full_until: Instant,
     turns_without_rest: u32,
 }
@@ -102,7 +98,6 @@ impl Pace {
             cores,
             several_until,
             many_until,
-            flood_until: Instant::default(),
             full_until,
             turns_without_rest,
         }
@@ -120,9 +115,6 @@ impl Pace {
         }
         if connections >= self.many {
             self.many_until = now + self.deadline;
-        }
-        if connections >= FLOOD_CONNECTIONS {
-            self.flood_until = now + self.deadline;
         }
     }
 
@@ -152,7 +144,7 @@ impl Pace {
         let gap = longest.mul_f32(shortage);
         let is_full = now < self.full_until.min(self.many_until);
         Gaps {
-            turn: if now < self.flood_until { gap } else { gap.max(TURN_GAP_MIN.min(longest)) },
+            turn: if self.cores.is_shared() { gap.max(TURN_GAP_MIN.min(longest)) } else { gap },
             poll: if is_full { longest } else { gap } * TURNS_PER_POLL_GAP,
             flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage),
         }
@@ -192,19 +184,14 @@ mod tests {
     }
 
     #[test]
-    fn a_light_load_has_short_turns_on_any_machine() {
+    fn a_light_load_has_short_turns_even_on_a_crowded_machine() {
         assert_eq!(gaps(50, 1.0, (7, 0)), [2, 0, 30]);
     }
 
     #[test]
     fn turns_lengthen_only_as_other_work_takes_the_cores() {
         let all = [0.0, 0.3, 0.365, 0.5].map(|others| gaps(50, others, (8, 0)));
-        assert_eq!(all, [[2, 0, 30], [2, 0, 30], [10, 50, 15], [20, 100, 0]]);
-    }
-
-    #[test]
-    fn a_flood_has_no_rests_while_there_are_cores_to_spare() {
-        assert_eq!([0.0, 0.5].map(|others| gaps(50, others, (24, 0))), [[0, 0, 30], [20, 100, 0]]);
+        assert_eq!(all, [[0, 0, 30], [0, 0, 30], [10, 50, 15], [20, 100, 0]]);
     }
 
     #[test]
