@@ -12,7 +12,7 @@
 use qgate_chain::Members;
 use qgate_types::{Instant, PEERS, PeerIndex, RETRY_GAP, third};
 
-use super::recovery::Recovery;
+use super::recovery::{Recovery, Spare};
 use super::{Consensus, State};
 use crate::host::Host;
 use crate::journal::PeerRecoveryId;
@@ -133,7 +133,8 @@ impl Consensus {
         let sole_witness = match (step, own.sole_witness) {
             (Recovery::Flushing, _) => return,
             (_, Some(chosen)) if vouches(&chosen) => return,
-            (Recovery::Copying { .. }, None) => return,
+            // A spare may never reach the end that the lost source named.
+            (Recovery::Copying { spare, .. }, None) if spare != Spare::InUse => return,
             _ => PEERS.into_iter().find(vouches).filter(|_| is_due),
         };
         if sole_witness != own.sole_witness {
