@@ -154,6 +154,12 @@ impl<T> Unsettled<T> {
 
     /// Adds the newest write.
     pub fn push(&mut self, attempt: Attempt, detail: T) {
+        // A long table would keep twice its room until the next compaction, which an idle cell never has.
+        if self.attempts.len() == self.attempts.capacity() {
+            self.attempts.reserve_exact(
+                self.attempts.len().min(*ROOM_KEPT.end()).max(self.attempts.len() / 8).max(4),
+            );
+        }
         self.attempts.push((attempt, detail));
         self.changes += 1;
     }
@@ -175,11 +181,10 @@ impl<T> Unsettled<T> {
     /// Forgets the attempts that are over, unless one `is_needed`.
     pub fn compact(&mut self, is_needed: impl Fn(&Attempt, &T) -> bool) {
         self.attempts.retain(|(it, detail)| !it.is_over() || is_needed(it, detail));
-        if self.attempts.capacity()
-            > 4 * self.attempts.len()
-                + (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end())
-        {
-            self.attempts.shrink_to(2 * self.attempts.len());
+        let room = (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end());
+        // Moving a long table costs no more than the pass that it has just had.
+        if self.attempts.capacity() > self.attempts.len() + room {
+            self.attempts.shrink_to(self.attempts.len() + *ROOM_KEPT.start());
         }
         (self.changes, self.old_answers) = Default::default();
     }

@@ -270,10 +270,9 @@ impl Commands {
 
     fn relink(&mut self) {
         self.stalled.retain(|it| self.attempts.place_of(it.1).is_some());
-        let room = ROOM_KEPT.max(2 * self.by_command.len());
         self.by_command.clear();
-        if self.by_command.capacity() > 4 * room {
-            self.by_command.shrink_to(room);
+        if self.by_command.capacity() > 4 * ROOM_KEPT {
+            self.by_command.shrink_to(self.remembered().max(2 * ROOM_KEPT));
         }
         (0..self.remembered()).for_each(|place| _ = self.link(place));
     }
