@@ -56,9 +56,9 @@ impl BusyTime {
         self.thread = None;
     }
 
-    /// Counts a turn on a shared thread.
+    /// Counts a turn, if it was on a shared thread.
     pub(crate) fn add_turn(&mut self, took: Duration) {
-        self.busy += took;
+        self.busy += if self.thread.is_none() { took } else { Duration::ZERO };
     }
 
     /// Call this in one of the loop's turns.

@@ -7,7 +7,6 @@ pub(crate) mod threads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::{Events, Poll, Registry, Waker};
 use qgate_address::Addresses;
@@ -21,6 +20,7 @@ use qgate_shard::Ready;
 use qgate_shard::throttle::Throttle;
 use qgate_store::Store;
 
+use self::threads::{Loop, Turned};
 use crate::addresses::CellAddresses;
 use crate::clock;
 use crate::clock::peers::PeerClocks;
@@ -142,36 +142,44 @@ impl EventLoop {
         };
         Ok((Self { shard, system, epoll }, handle))
     }
+}
 
-    /// Waits for something to do and does it. It gives the time, and how long the doing took.
-    fn turn(&mut self, account: &ThreadAccount) -> Result<(Instant, Duration), Error> {
+impl Loop for EventLoop {
+    fn turn(&mut self, account: &ThreadAccount) -> Result<Turned, Error> {
         self.shard.turn(&mut self.system)?;
         let (lap, journal) = (self.shard.lap(&self.system), self.shard.engine.journal());
         journal.set_crowded(lap.cores.is_shared());
         journal.end_turn(self.system.lost_time.handle_lap(lap, || account.read()));
-        let now = clock::instant();
-        Ok((now, now.since(self.shard.woke_at())))
+        let (now, is_real_time) = (clock::instant(), self.system.is_real_time);
+        let took = now.since(self.shard.woke_at());
+        self.system.busy_time.add_turn(took);
+        let can_share = self.system.leave_by.is_none() && self.shard.can_share_thread(&self.system);
+        Ok(Turned { now, took, can_share, is_real_time })
     }
 
-    /// The same on a shared thread, which has done the waiting.
-    fn turn_at_once(&mut self, account: &ThreadAccount) -> Result<(Instant, Duration), Error> {
+    fn epoll(&self) -> Arc<Registry> {
+        self.epoll.clone()
+    }
+
+    fn plan_sleep(&mut self, now: Instant) -> Instant {
+        self.shard.plan_sleep(&self.system, now)
+    }
+
+    fn skip_sleep(&mut self) {
         self.shard.skip_sleep();
-        self.turn(account).inspect(|&(_, took)| self.system.busy_time.add_turn(took))
     }
 
-    /// Goes by the kernel's account of this thread from now on, and by that alone unless the thread `is_shared`.
-    fn move_to(&mut self, account: &ThreadAccount, is_shared: bool) {
+    fn enter_thread(&mut self, account: &ThreadAccount, is_own: bool) {
         self.system.lost_time.handle_thread(clock::instant(), account.read());
-        if !is_shared {
+        if is_own {
             self.system.busy_time.take_thread(account);
         }
     }
 
-    fn can_share(&self) -> bool {
-        self.system.leave_by.is_none() && self.shard.can_share_thread(&self.system)
+    fn leave_own_thread(&mut self) {
+        self.system.busy_time.leave_thread(self.system.cores.latest());
     }
 
-    /// Whether it has been told to stop, and has left its cells or run out of time for that.
     fn has_left(&self) -> bool {
         self.system.leave_by.is_some_and(|by| self.shard.is_drained() || clock::instant() >= by)
     }

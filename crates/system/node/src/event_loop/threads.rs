@@ -1,13 +1,18 @@
 //! The threads of the event loops. Each loop has its own, but while [the load is light](qgate_load::OwnThread)
 //! the first loop's thread runs them all. So a loop must keep nothing in its thread.
 
+#[cfg(test)]
+mod tests;
+
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use std::{io, iter};
 
+use mio::Registry;
 use qgate_cell::Instant;
 use qgate_load::{OwnThread, SharedThread};
 use qgate_priority::Precedence;
@@ -15,21 +20,46 @@ use qgate_priority::channel::{Receiver, Sender, channel};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use super::EventLoop;
 use crate::command::LoopHandle;
 use crate::thread_times::ThreadAccount;
 use crate::{Error, clock};
 
+/// An event loop, as a thread sees it.
+pub(crate) trait Loop: Send + 'static {
+    /// Waits for something to do, and does it.
+    fn turn(&mut self, account: &ThreadAccount) -> Result<Turned, Error>;
+    /// Readable while any of its sockets has news.
+    fn epoll(&self) -> Arc<Registry>;
+    /// When its next turn is due without any.
+    fn plan_sleep(&mut self, now: Instant) -> Instant;
+    /// Has the next turn wait for nothing.
+    fn skip_sleep(&mut self);
+    /// Goes by the kernel's account of this thread from now on.
+    fn enter_thread(&mut self, account: &ThreadAccount, is_own: bool);
+    fn leave_own_thread(&mut self);
+    /// Whether it has been told to stop, and has left its cells or run out of time for that.
+    fn has_left(&self) -> bool;
+    fn finish(self);
+}
+
+/// What a turn tells its thread.
+pub(crate) struct Turned {
+    pub(crate) now: Instant,
+    /// Without its wait.
+    pub(crate) took: Duration,
+    pub(crate) can_share: bool,
+    pub(crate) is_real_time: bool,
+}
+
 /// A loop on the first loop's thread, and the way back to its own.
-struct Guest {
-    event_loop: Box<EventLoop>,
-    home: Sender<Box<EventLoop>>,
+struct Guest<L> {
+    event_loop: L,
+    home: Sender<L>,
 }
 
 /// The first loop's thread, as the others see it.
-#[derive(Clone)]
-struct Host {
-    guests: Sender<Guest>,
+struct Host<L> {
+    guests: Sender<Guest<L>>,
     has_room: Arc<AtomicBool>,
     handle: LoopHandle,
 }
@@ -42,19 +72,19 @@ struct LoopThread {
 }
 
 /// Starts a thread for each loop. One that can't go on calls `fail`.
-pub(crate) fn spawn(
-    (first, handle): (EventLoop, LoopHandle),
-    others: Vec<EventLoop>,
+pub(crate) fn spawn<L: Loop>(
+    (first, handle): (L, LoopHandle),
+    others: Vec<L>,
     fail: impl FnOnce(Error) + Clone + Send + 'static,
 ) -> io::Result<Vec<JoinHandle<()>>> {
     type Work = Box<dyn FnOnce(LoopThread) -> Result<(), Error> + Send>;
     let ((guests, arrivals), loops) = (channel(), others.len() as u8 + 1);
-    let host = Host { guests, has_room: Arc::default(), handle };
+    let host = Arc::new(Host { guests, has_room: Arc::default(), handle });
     let has_room = host.has_room.clone();
     let first: Work = Box::new(move |thread| thread.run_first(first, &arrivals, &has_room));
     let others = others.into_iter().map(|own| -> Work {
         let host = host.clone();
-        Box::new(move |thread| thread.run_other(Box::new(own), &host))
+        Box::new(move |thread| thread.run_other(own, &host))
     });
     let spawn = |work: Work| {
         let (thread, fail) = (thread::Builder::new().name("qgate-loop".into()), fail.clone());
@@ -74,10 +104,10 @@ impl LoopThread {
         })
     }
 
-    fn run_first(
+    fn run_first<L: Loop>(
         mut self,
-        mut own: EventLoop,
-        arrivals: &Receiver<Guest>,
+        mut own: L,
+        arrivals: &Receiver<Guest<L>>,
         has_room: &AtomicBool,
     ) -> Result<(), Error> {
         let admit = |is_light| {
@@ -99,7 +129,7 @@ impl LoopThread {
         Ok(())
     }
 
-    fn run_other(mut self, mut own: Box<EventLoop>, host: &Host) -> Result<(), Error> {
+    fn run_other<L: Loop>(mut self, mut own: L, host: &Host<L>) -> Result<(), Error> {
         let may_go = |is_light: bool| (is_light && host.has_room.load(Relaxed)).then_some(());
         while self.run_alone(&mut own, may_go)?.is_some() {
             let (home, way_back) = channel();
@@ -117,17 +147,17 @@ impl LoopThread {
     /// each turn whether the loop could share a thread.
     fn run_alone<T>(
         &mut self,
-        own: &mut EventLoop,
+        own: &mut impl Loop,
         is_over: impl Fn(bool) -> Option<T>,
     ) -> Result<Option<T>, Error> {
         let mut thread = OwnThread::new(clock::instant(), self.loops);
-        own.move_to(&self.account, false);
+        own.enter_thread(&self.account, true);
         while !own.has_left() {
-            let (now, took) = own.turn(&self.account)?;
-            self.precedence.set(own.system.is_real_time);
-            if let Some(end) = is_over(thread.handle_turn(now, took) && own.can_share()) {
+            let Turned { now, took, can_share, is_real_time } = own.turn(&self.account)?;
+            self.precedence.set(is_real_time);
+            if let Some(end) = is_over(thread.handle_turn(now, took) && can_share) {
                 self.precedence.set(false);
-                own.system.busy_time.leave_thread(own.system.cores.latest());
+                own.leave_own_thread();
                 return Ok(Some(end));
             }
         }
@@ -135,16 +165,16 @@ impl LoopThread {
     }
 
     /// Runs the loops in turn until they must part, or a further guest has come.
-    fn run_together(
+    fn run_together<L: Loop>(
         &self,
-        own: &mut EventLoop,
-        guests: &mut [Guest],
-        arrivals: &Receiver<Guest>,
-    ) -> Result<Option<Guest>, Error> {
+        own: &mut L,
+        guests: &mut [Guest<L>],
+        arrivals: &Receiver<Guest<L>>,
+    ) -> Result<Option<Guest<L>>, Error> {
         let mut loops =
-            Vec::from_iter(iter::once(own).chain(guests.iter_mut().map(|it| &mut *it.event_loop)));
-        loops.iter_mut().for_each(|it| it.move_to(&self.account, true));
-        let epolls = Vec::from_iter(loops.iter().map(|it| it.epoll.clone()));
+            Vec::from_iter(iter::once(own).chain(guests.iter_mut().map(|it| &mut it.event_loop)));
+        loops.iter_mut().for_each(|it| it.enter_thread(&self.account, false));
+        let epolls = Vec::from_iter(loops.iter().map(|it| it.epoll()));
         let mut epolls = Vec::from_iter(epolls.iter().map(|it| PollFd::new(it, PollFlags::IN)));
         let mut timers = vec![Instant::default(); loops.len()];
         let mut thread = SharedThread::new(clock::instant());
@@ -160,11 +190,12 @@ impl LoopThread {
                 if epoll.revents().is_empty() && woke_at < *timer {
                     continue;
                 }
-                let (now, took) = it.turn_at_once(&self.account)?;
-                if !(thread.handle_turn(now, took) && it.can_share()) {
+                it.skip_sleep();
+                let Turned { now, took, can_share, .. } = it.turn(&self.account)?;
+                if !(thread.handle_turn(now, took) && can_share) {
                     return Ok(None);
                 }
-                *timer = it.shard.plan_sleep(&it.system, now);
+                *timer = it.plan_sleep(now);
             }
             if let Ok(guest) = arrivals.try_recv() {
                 return Ok(Some(guest));
@@ -173,7 +204,7 @@ impl LoopThread {
     }
 }
 
-impl Guest {
+impl<L> Guest<L> {
     fn go_home(self) {
         _ = self.home.send(self.event_loop);
     }
