@@ -63,7 +63,7 @@ impl Session {
         let result = result.and_then(|read| {
             let Some(mut read) = read else { return Ok(None) };
             if self.freshness.age.contest.is_some() && self.freshness.dating == Dating::Own {
-                self.freshness.age.mind_contest(now.instant, socket.state().has_reordered.into());
+                self.freshness.age.mind_contest(now.instant, socket.state().reordered);
             }
             let mut has_looked = false;
             while let Some(mut dated) = self.input.next_frame(&mut read, &self.settings)? {
@@ -194,7 +194,7 @@ impl Session {
             came_from: at.instant,
             came_by: came_at,
             is_write,
-            follows_loss: equals_last_write && ring.has_awaited() && socket.state().has_reordered,
+            follows_loss: equals_last_write && ring.has_awaited() && socket.state().reordered > 0,
             is_broadcast,
         }
     }

@@ -13,6 +13,8 @@ use crate::ids::RECENT;
 use crate::input::Framing;
 use crate::{Dating, Session, Socket};
 
+/// A note has at most this much of the requests, and as much of the replies.
+const NOTE_BYTES_MAX: usize = 8 << 10;
 /// A request in one of these phases may yet get a reply.
 const OPEN: [Phase; 5] = [
     Phase::WaitingPoll,
@@ -107,6 +109,23 @@ impl Unnoted {
     }
 }
 
+impl Note<'_> {
+    /// Each part fits a packet, and no heir can go on from any but the last.
+    fn post_in_parts(mut self, mut post: impl FnMut(Note<'_>)) {
+        let progress = Progress { is_plain: false, ..self.progress };
+        while let Some(reading) = self.reading.as_mut().filter(|it| it.bytes.len() > NOTE_BYTES_MAX)
+        {
+            let bytes = reading.bytes.split_off(..NOTE_BYTES_MAX).expect("it has more");
+            post(Note { reading: Some(Reading { bytes, ..*reading }), sent: &[], progress });
+        }
+        while self.sent.len() > NOTE_BYTES_MAX {
+            let sent = self.sent.split_off(..NOTE_BYTES_MAX).expect("it has more");
+            post(Note { reading: None, sent, progress });
+        }
+        post(self);
+    }
+}
+
 impl FirstNote {
     /// The same for a node on whose clock `convert` puts a time.
     pub fn converted(&self, convert: impl Fn(Instant) -> Instant) -> Self {
@@ -123,6 +142,11 @@ impl Session {
             && !(self.has_hung_up() || self.has_ended() || self.is_broken())
             && !self.input.is_moving()
             && self.input.legacy.is_none()
+    }
+
+    /// Whether its first note would fit a packet.
+    pub fn fits_first_note(&self, socket: &mut impl Socket) -> bool {
+        socket.unacknowledged() <= NOTE_BYTES_MAX as u64
     }
 
     /// Begins its notes, or begins them anew, on a `socket` that was described after `at`. From now on
@@ -158,7 +182,7 @@ impl Session {
     }
 
     /// Frames the replies that are to leave, and has `post` send the peers whatever is new.
-    pub fn note(&mut self, now: Instant, socket: &mut impl Socket, post: impl FnOnce(Note<'_>)) {
+    pub fn note(&mut self, now: Instant, socket: &mut impl Socket, post: impl FnMut(Note<'_>)) {
         if self.must_send() && self.has_unframed_replies() {
             self.frame_replies(socket);
         }
@@ -171,7 +195,7 @@ impl Session {
         let reading = has_reading.then(|| self.reading(now, &unnoted));
         let sent = &self.output.unsent[unnoted.sendable..];
         if unnoted.progress != Some(progress) || has_reading || !sent.is_empty() {
-            post(Note { reading, sent, progress });
+            Note { reading, sent, progress }.post_in_parts(post);
         }
         if let Some(at) = reading.map(|it| it.at) {
             unnoted.clear_at = self.freshness.proof().earliest_sending(at);

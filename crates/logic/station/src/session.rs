@@ -278,7 +278,7 @@ impl Session {
 
     /// Whether its station has closed it, and may have done so before a lost segment was repeated.
     pub fn was_left_behind(&self, socket: &mut impl Socket) -> bool {
-        self.input.hung_up && socket.state().has_reordered
+        self.input.hung_up && socket.state().reordered > 0
     }
 
     /// Whether the station's machine has been silent for too long. Ask a few times a second.

@@ -88,8 +88,8 @@ pub struct TcpState {
     pub busy: Duration,
     /// Whether any data has come.
     pub has_received: bool,
-    /// Whether a segment has come ahead of an earlier one.
-    pub has_reordered: bool,
+    /// How many segments have come ahead of an earlier one.
+    pub reordered: u32,
     /// Whether a segment that was sent awaits its acknowledgement.
     pub has_in_flight: bool,
     /// How many segments without data have come.

@@ -34,7 +34,7 @@ impl<J: Journal> Engine<J> {
         let (member, mut read) = (sessions.lend(id).0, 0);
         let ControllerId { cell, slot } = member.controller;
         member.session.note(now, socket, |note| {
-            read = note.reading.map_or(0, |it| it.bytes.len());
+            read += note.reading.map_or(0, |it| it.bytes.len());
             if let Some(Replica { consensus, gate, .. }) = self.cells.get_mut(cell.number) {
                 let slots = (slot, Sessions::slot_in(id));
                 gate.addresses.post_noting(base, consensus, slots, &Noting::Next(note));

@@ -43,7 +43,7 @@ pub(super) struct Guard {
     epoch: u64,
     /// The sequence number after the last byte in its notes.
     read_end: u32,
-    renew_at: Instant,
+    renew_at: Option<Instant>,
     is_listed: bool,
 }
 
@@ -80,10 +80,13 @@ impl<N: Network> Stations<N> {
             self.keeping.unsettle(it.id, self.now);
         }
         // The open requests of a new beginning would be lost to an heir.
-        let delay = RENEWAL_GAP * u32::from(!session.is_quiet());
+        let is_due = |it: &Guard| {
+            it.renew_at
+                .is_none_or(|at| self.now >= at + RENEWAL_GAP * u32::from(!session.is_quiet()))
+        };
         if !self.is_to_be_kept(it, session) {
             self.stop_keeping(engine, slot);
-        } else if it.guard.as_ref().is_none_or(|it| self.now >= it.renew_at + delay) {
+        } else if it.guard.as_ref().is_none_or(is_due) {
             self.keeping.to_begin.push(it.id);
         }
     }
@@ -234,9 +237,14 @@ impl<N: Network> Stations<N> {
         let (Some(epoch), it) = (epoch.filter(|_| is_wanted), &mut self.endpoints[slot]) else {
             return;
         };
+        // If this fails, the next sweep tries again.
+        it.guard.iter_mut().for_each(|it| it.renew_at = None);
+        if !engine.peek_sessions()[id].fits_first_note(&mut it.socket) {
+            return;
+        }
         let at = it.socket.instant();
         let Ok(state) = self.network.guard(&mut it.socket) else { return };
-        let (read_end, renew_at) = (state.sequences[0], at + RENEWAL_GAP);
+        let (read_end, renew_at) = (state.sequences[0], Some(at + RENEWAL_GAP));
         let former = it.guard.replace(Guard { epoch, read_end, renew_at, is_listed: false });
         self.keeping.count += usize::from(former.is_none());
         let note = engine.sessions()[id].begin_notes(at, state);

@@ -198,3 +198,18 @@ fn a_reply_that_waits_for_an_earlier_one_needs_no_further_note() {
     holder.note();
     assert!(!holder.rig.session.has_unnoted_replies());
 }
+
+#[test]
+fn a_long_run_of_replies_is_noted_in_parts_and_is_whole_only_after_the_last() {
+    let mut holder = Holder::new(SETTINGS);
+    for it in Vec::from_iter((1..=400).map(|id| holder.ask(&poll(id, 0)))) {
+        holder.rig.end_by(&it, Reply::Answer([3; 250][..].into()), qgate_types::Instant::NEVER);
+    }
+    let (Rig { session, wire, .. }, mut parts) = (&mut holder.rig, Vec::new());
+    session.send_soon();
+    session.note(wire.now, wire, |it| {
+        holder.peer.follow(it);
+        parts.push((it.sent.len() <= 8 << 10, holder.peer.is_whole()));
+    });
+    assert_eq!(parts, [vec![(true, false); 12], vec![(true, true)]].concat());
+}

@@ -270,7 +270,7 @@ fn equal_writes_that_cannot_be_dated_end_the_connection() {
 fn so_do_those_that_a_loss_may_have_brought_together() {
     for has_reordered in [true, false] {
         let mut rig = Rig::new(SETTINGS);
-        rig.wire.state.has_reordered = has_reordered;
+        rig.wire.state.reordered = has_reordered.into();
         let [_, second] = rig.ask_all([&command(7, 1), &command(7, 1)]);
         assert_eq!(second.arrived.barred.is_some(), has_reordered);
     }

@@ -273,7 +273,7 @@ impl End {
         }
         if packet.start > self.expected() || packet.limit() <= self.expected() {
             let is_ahead = packet.start > self.expected();
-            self.counts.has_reordered |= is_ahead;
+            self.counts.reordered += u32::from(is_ahead);
             self.stream_mut().ahead.extend(is_ahead.then(|| packet.clone()));
             let tells_of_gap = self.stream().has_sack && !self.stream().ahead.is_empty();
             self.transmit(now, Packet { tells_of_gap, ..self.bare() });
