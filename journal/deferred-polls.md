@@ -53,5 +53,5 @@ In the third row a station gives up a poll that has been in its own queue for a 
 - A scan's slowest polls take 110 to 160 ms, against HAProxy's 65. Near capacity, the 99th percentile of polls is 180 to 310 ms.
 - A write can still pass its own connection's poll of the same registers, and cost it its answer ([bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md)).
 - Stations that never wait, poll what they write and offer over three times the capacity lost 7 to 21% of their writes in the prototypes. We didn't run the old rule on that load. Giving up such polls sooner might mend it.
-- Nodes that other work starves lose about twice as many writes [in rolling restarts](levels.md#on-starved-cores) as before, and fewer polls.
+- Nodes that other work starves lost about twice as many writes [in rolling restarts](levels.md#on-starved-cores) as before, and fewer polls. [That has since been mended](starved-nodes.md).
 - A leader can't defer the polls that its peers relay.

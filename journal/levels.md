@@ -61,7 +61,7 @@ Another model ran three release builds side by side on a machine with a load of 
 | 0.7.0, before the new request path and [deferred polls](deferred-polls.md) | 13; 6; 4; 25; 14 | 14; 6; 4; 13 |
 | 0.7.0 | 20; 14; 10; 63; 26 | 3; 0.6; 0.6; 4 |
 
-**So starved nodes now lose about twice as many writes, and fewer polls.** The losses are in all phases of a restart, and mostly `no_quorum` and `late`. These stations never wait, so the likely cause is that polls are no longer refused. That isn't proved: without polls, the last two builds lost 2 and 6% against 6 and 6%. Without restarts, all three lost at most 2 of 13,746.
+**So starved nodes lost about twice as many writes, and fewer polls,** until [polls gave way there too](starved-nodes.md). The losses are in all phases of a restart, and mostly `no_quorum` and `late`. These stations never wait, so the likely cause is that polls are no longer refused. That isn't proved: without polls, the last two builds lost 2 and 6% against 6 and 6%. Without restarts, all three lost at most 2 of 13,746.
 With six cores to themselves, in one run each of 18 restarts at the full load, the three lost 0, 0 and 62 writes, the last in four bursts. A quiet machine has still not been tried.
 
 ## Freezing the bytes

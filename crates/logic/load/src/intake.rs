@@ -6,6 +6,9 @@
 //! still reads on if connections are waiting long. Otherwise it leaves them, since the requests that
 //! gather in one socket share their system calls.
 //!
+//! A connection's polls go on together, which may be more than a turn can afford. The next turns then
+//! take on so many fewer.
+//!
 //! A deferred poll is never dropped for the loop's sake. Its station waits for it, and so slows down
 //! until the loop keeps up. Hosts take turns, and so do each host's ports, so a flood delays others by
 //! one connection at a time.
@@ -57,6 +60,8 @@ pub struct Intake {
     resumed: u32,
     /// How many polls a turn takes on.
     quota: f32,
+    /// How many the last turns have taken on beyond that.
+    excess: f32,
     turn: Turn,
     /// Rises while the loop is behind, and falls while it isn't.
     pressure: Duration,
@@ -101,6 +106,7 @@ impl Intake {
             ahead_of_writes: Deferred::default(),
             resumed: 0,
             quota: POLLS_MAX / 2.0,
+            excess: 0.0,
             turn: Turn { began: now, ..Turn::default() },
             pressure: Duration::ZERO,
             lateness: Duration::ZERO,
@@ -129,6 +135,7 @@ impl Intake {
         };
         self.pressure = follow(self.pressure, last.has_left_work || self.is_late(wait));
         self.lateness = follow(self.lateness, self.is_late(wait / 2));
+        self.excess = (self.excess + last.polls as f32 - self.quota).max(0.0);
         // Only a turn that the next has followed at once shows how long its work took.
         if last.has_left_work {
             let fit = (self.percent * TURN_PERCENT).div_duration_f32(passed).clamp(0.5, 1.1);
@@ -170,7 +177,7 @@ impl Intake {
 
     /// Whether the polls of the next read may go on. Otherwise [defer](Self::defer) them.
     pub fn takes_polls(&self) -> bool {
-        (self.turn.polls as f32) < self.quota
+        self.turn.polls as f32 + self.excess < self.quota
     }
 
     /// Notes how many requests a read has let go on, and the age of its newest, if any.
@@ -189,7 +196,9 @@ impl Intake {
 
     fn count(&mut self, writes: usize, polls: usize) {
         self.turn.writes += writes.min(COUNTED_PER_CONNECTION);
-        self.turn.polls += polls.min(COUNTED_PER_CONNECTION);
+        // So small a quota shows that polls are dear, whatever they share.
+        let is_short = self.quota < COUNTED_PER_CONNECTION as f32;
+        self.turn.polls += if is_short { polls } else { polls.min(COUNTED_PER_CONNECTION) };
     }
 
     fn is_late(&self, wait: Duration) -> bool {
@@ -244,5 +253,26 @@ impl Deferred {
         let (_, (_, connection)) = self.order.pop()?;
         self.members.remove(&connection);
         Some(connection)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn turns_that_are_too_long_take_a_poll_each_however_many_a_connection_has() {
+        let (mut now, source) = (Instant(0), (IpAddr::from([10, 0, 0, 1]), 0));
+        let (mut intake, mut polls) = (Intake::new(now, Duration::from_millis(50)), 0);
+        for turn in 0..1_100 {
+            now = now + Duration::from_millis(5);
+            intake.begin_turn(now);
+            (0..100).for_each(|connection| intake.defer(source, connection, false));
+            while intake.next(now).is_some() {
+                intake.handle_resumed(20);
+                polls += if turn < 100 { 0 } else { 20 };
+            }
+        }
+        assert_eq!(polls, 1_000);
     }
 }

@@ -10,6 +10,8 @@
 //!   given up unless the write is dropped. It then goes first, if no earlier write keeps it back.
 //!   No write passes a poll that came while the node had no quorum, or that slow commits may have
 //!   kept back. Nor does one pass a lone poll if it would by then be too late for its own answer.
+//! - Polls that the loop has deferred get only the brief wait, from when the write is read. A loop that
+//!   can't fit them in by then would leave the write too little time.
 //! - While polls gather, they seldom end within the brief wait. A write spends the last of it, up to
 //!   one gap, at the leader, where it's committed meanwhile.
 //! - Writes never pass each other, and neither do polls.
@@ -305,7 +307,7 @@ impl Session {
             unreachable!("it waits")
         };
         let (has_passed, not_before) = match self.ring.oldest_poll().is_some_and(|it| it < place) {
-            true => pass_polls(&self.ring, (place, &write), outlook, alarm)?,
+            true => pass_polls(self, (place, &write), outlook, alarm)?,
             false => (false, Instant(0)),
         };
         let deadline = write.arrival.instant + outlook.timing.deadline;
@@ -364,7 +366,7 @@ fn release_poll(ring: &mut FrameRing, place: usize) -> ReleasedPoll<'_> {
 /// Whether a write behind open polls passes one of its registers, unless it must wait. Also says until
 /// when it must then wait at the leader.
 fn pass_polls(
-    ring: &FrameRing,
+    Session { ring, defers_polls, .. }: &Session,
     (place, write): (usize, &WaitingWrite),
     Outlook { timing, is_stranded, spares_polls_until, .. }: &Outlook,
     mut alarm: Alarm<'_>,
@@ -372,7 +374,7 @@ fn pass_polls(
     let (arrival, cutoff) = (write.arrival.instant, write.arrival.instant + timing.cutoff());
     let until = |waits_out, wait| if waits_out { cutoff } else { arrival + wait };
     let polite_until = until(write.waits_out_other_polls, timing.wait_for_other_polls());
-    let patient_until = until(write.waits_out_own_polls, timing.wait_for_polls());
+    let mut patient_until = until(write.waits_out_own_polls, timing.wait_for_polls());
     if write.terms.access != Access::Write {
         return Some((false, polite_until));
     }
@@ -385,6 +387,13 @@ fn pass_polls(
     // After its cutoff it can only be dropped.
     if alarm.has_come(cutoff) {
         return Some((false, polite_until));
+    }
+    let mut unreleased = ring.places(Phase::WaitingPoll).take_while(|&it| it < place);
+    if *defers_polls
+        && !write.waits_out_own_polls
+        && unreleased.any(|it| shows_in(&ring[place], &ring[it]))
+    {
+        patient_until = patient_until.min(write.admitted.at + timing.wait_for_other_polls());
     }
     let OpenPoll { was_stranded, has_waited_in_vain, .. } = *ring[poll].poll();
     let is_free = ring.released_writes().all(|it| it > poll);

@@ -198,3 +198,35 @@ fn a_cell_that_goes_home_is_apart_only_for_a_moment() {
     // The first of the three waits for the node's trial.
     assert!(is_even(&world) && split_time < ms(700 + 3 * 400), "{split_time:?}");
 }
+
+/// Other work takes half of each node's time in spells of up to 8 ms, and the rest is too little for
+/// the polls. Returns the share of the writes that a rolling restart loses.
+fn loss_on_starved_nodes(seed: u64) -> f64 {
+    let usual = settings(6);
+    let load = Load { gap: us(2_500), polls: 0.95, ..usual.load };
+    let mut world = hall(Settings { cpu_cost: 10, load, ..usual }, seed);
+    let (began, mut rng) = (world.now(), fastrand::Rng::with_seed(seed));
+    let mut next_spells = [began; 3];
+    for stopped in NODES {
+        world.inject(Fault::Shutdown(stopped), ms(1_000));
+        for _ in 0..2_000 {
+            for node in NODES {
+                if world.now() >= next_spells[node] {
+                    let spell = us(rng.u64(..8_000));
+                    world.inject(Fault::Pause(node, Moment::Now), spell);
+                    next_spells[node] = world.now() + spell + us(rng.u64(..8_000));
+                }
+            }
+            world.run_for(ms(1));
+        }
+    }
+    let (history, span) = (world.history(), began..world.now() - ms(100));
+    let writes = history.requests.iter().filter(|it| it.is_write && span.contains(&it.sent));
+    lost_writes(history, &span) as f64 / writes.count() as f64
+}
+
+#[test]
+fn polls_give_way_to_writes_on_starved_nodes() {
+    let loss = (0..3).into_par_iter().map(loss_on_starved_nodes).sum::<f64>() / 3.0;
+    assert!(loss < 0.25, "{loss}");
+}
