@@ -27,6 +27,9 @@ The numbers of 14 of the 28 were lost. They had failed `FlushedFirst`, `RightRep
 | `--repeats` 920246732 | `TrueBreaks` | One node was replaced, and another was unplugged for 3 s just afterwards. When that came back, the first had to recover, so only one was warm. | The checker also counts the faults that came just before a fault that was still in force. |
 | `--lossy` 910000149 and others | `FlushedFirst` | A probe used function 2. | Functions 1 to 4 are reads. |
 | `--repeats` 910003717, `--mixed` 910001615 | `TrueOutcomes` | A fault blurred a write's time in a handover. | The checker allows for that as it does on the way to the leader. |
+| `--scans` 932125507 at 998ec6ca | `TrueOutcomes` | A handover came between a frame's two pieces, and its wait counted from the first. | The checker counts from there too. |
+| `--repeats` 932122821 at 998ec6ca | `TrueReceipts` | A station timed out on one write, and its close crossed the answer to another that it had sent 600 ms later. That earned `closed`. The earlier entry has the same as 722519, and the manual assumes it away. | The checker takes a connection for a pipeline only if a request came within 300 ms, as the gate does. The seed had changed its course before this could be tried. |
+| `--lossy` 932115049 and 932123347, `--slow` 932022734 and 932109848, `--repeats` 932016071, at 998ec6ca | `Progress`, `OnlyRepeatsHeldBack` | The first fix for bug 2700 barred too much. | The product, as that bug says. One had 7,849 drops, where the bar remains, so after a flood the model's unprobed stations take new connections for their last writes. |
 | 910026555, 930003000, `--healthy` 930018598 and others | `RightReplies` | A poll waited behind a write, and its station reset the connection. | Excused without a fault too, if the station stopped reading before that poll's timeout. |
 | `--slow` 910000715, 930017224 and 931017904 | `RightReplies` | A poll timed out at a device that was busy throughout. | The checker counts the requests that ran meanwhile, and one scan for the end. |
 | `--slow` 910002203 and 931073044 | `StaysInService` | A write was `held` behind one that had expired unacknowledged, which is that reason's very definition. In the second, the acknowledgement had come 55 ms before, and we infer that the line had yet to look for it. | Excused for slow scans, until the earlier write is answered. |

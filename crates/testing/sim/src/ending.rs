@@ -11,6 +11,7 @@ use crate::disk::Journal;
 use crate::env::trace;
 use crate::history::{History, Request};
 use crate::process::Process;
+use crate::station::Station;
 use crate::world::World;
 
 /// How long each stage of coming back may take before the run is given up.
@@ -86,7 +87,14 @@ impl World {
 
     /// Waits until one write through each node to each controller is answered.
     fn serve(&mut self) -> bool {
-        let end = self.env.now + PATIENCE;
+        let (settings, end) = (&self.env.settings, self.env.now + PATIENCE);
+        // After so many drops, a restarted leader holds the older connections of unprobed hosts.
+        if settings.tells_of_drops
+            && !settings.probes_stations
+            && self.env.history.requests.len() > FLOOD
+        {
+            self.env.stations.iter_mut().for_each(Station::leave_any);
+        }
         while self.env.now < end && self.run_until(end - self.env.now, Self::is_writable) {
             let controllers = 0..self.env.settings.controllers();
             let mut places =

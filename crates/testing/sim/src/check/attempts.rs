@@ -23,6 +23,8 @@ pub(super) const PIECES_MAX: Duration = ms(20);
 const WINDOW: Duration = ms(10_000);
 /// and for how long if it's for a `run_once` address, or has an id of its own.
 pub(super) const LONG_WINDOW: Duration = ms(60_000);
+/// A station that sends no sooner than this after an unanswered request may have timed out on it.
+const PIPELINE_GAP: Duration = ms(300);
 /// A node looks at each connection at least this often.
 const SWEEP_GAP: Duration = ms(260);
 /// An id that came among so many requests of its connection is a reused one.
@@ -288,6 +290,15 @@ impl<'a> Attempt<'a> {
         let oldest = connection.timed_out_on.map(|it| &self.history().requests[it]);
         let unreplied =
             oldest.filter(|it| !self.history().was_replied_by(it, connection.closed_at));
+        // The gate knows a pipeline only by a request that has come so soon after an open one.
+        let is_followed = |oldest: &&Request| {
+            self.history().requests.iter().any(|it| {
+                it.connection() == oldest.connection()
+                    && it.earlier > oldest.earlier
+                    && it.arrived.saturating_sub(oldest.arrived) < at_least(PIPELINE_GAP)
+            })
+        };
+        let unreplied = unreplied.filter(|it| write.runs_once || is_followed(it));
         let (at, since) =
             (connection.closed_at?, unreplied.unwrap_or(write).arrived.min(write.arrived));
         if at <= since + at_most(PROMPT) {

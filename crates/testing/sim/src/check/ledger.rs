@@ -7,6 +7,7 @@ use std::time::Duration;
 use qgate_cell::Reply;
 use qgate_chain::{DropReason, Hash, Outcome, Record, Topic, WriteRef};
 
+use super::attempts::PIECES_MAX;
 use super::evidence::Logged;
 use super::keeping::{left_to_heirs, notes_to_heirs};
 use super::{Evidence, Finding, ensure};
@@ -124,12 +125,13 @@ fn error_of_wait(
     if adoptions.clone().any(|&(_, former)| history.may_be_parted(former, node, &span)) {
         return history.deadline;
     }
-    // The requests that a handover carries all count from the first.
+    // The requests that a handover carries all count from the first piece of the first.
     let carried = adoptions.flat_map(|&(at, _)| {
         let own = history.requests.iter().filter(|it| it.connection() == request.connection());
         own.filter(move |it| it.replies.first().is_none_or(|reply| reply.0 >= at))
     });
-    let behind = carried.map(|it| request.arrived.saturating_sub(it.arrived)).max();
+    let began = carried.map(|it| it.sent.max(it.arrived.saturating_sub(PIECES_MAX)));
+    let behind = began.min().map(|it| request.arrived.saturating_sub(it));
     let on_the_way = match logged.appender.filter(|&leader| leader != node) {
         Some(leader) if history.may_be_parted(node, leader, &span) => history.deadline,
         Some(_) => 2 * history.link_latency + unread,

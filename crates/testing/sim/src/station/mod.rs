@@ -127,6 +127,11 @@ impl Station {
         }
     }
 
+    /// Has it take a new connection for its next request.
+    pub(crate) fn leave_any(&mut self) {
+        self.connection = None;
+    }
+
     fn leave(&mut self, connection: usize) {
         self.connection.take_if(|current| *current == connection);
     }
