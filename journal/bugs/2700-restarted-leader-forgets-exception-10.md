@@ -12,7 +12,7 @@ Each node notes the commands that may have got the exception as it reads its log
 Real nodes seal every 18 s and at a clean stop, so this needs no luck in a rolling restart. It does need a write that is undated, since a probed connection's first try is too old to run.
 
 ## Fix
-The chain's summary lists the last 128 commands that were dropped or left in doubt, each with its time, and the latest time of all that it no longer lists. A process that starts on sealed history, or copies a peer's, drops those commands on older connections as `held`, if the write is undated or a datagram. The writes that were still open there are followed like any other leader's.
+The chain's summary lists the commands that were dropped or left in doubt in the last 20 s, each with its time. Beyond 1,024 it keeps only the latest time. A process that starts on sealed history, or copies a peer's, drops those commands on older connections as `held`, if the write is undated or a datagram. The writes that were still open there are followed like any other leader's.
 
 | option | why not |
 | --- | --- |
@@ -22,7 +22,11 @@ The chain's summary lists the last 128 commands that were dropped or left in dou
 | Let the node that has the old connection judge. | It may lag behind the leader's history, or have adopted the connection. |
 | Give unprobed hosts no exception. | That takes away a released feature, and the first try may be the undated one. |
 
-Only the wall clock dates those drops, with 5 s for its error. So the bar is kept from dated writes, where it would stop a heartbeat that was dropped once. An undated heartbeat can still lose up to 10 s that way, and after more than 128 different drops any undated write can.
+Only the wall clock dates those drops, with 5 s for its error. So the bar is kept from dated writes, where it would stop a heartbeat that was dropped once. An undated heartbeat can still lose up to 10 s that way, and after more than 1,024 different drops within 15 s any undated write can.
+
+The first version had two faults of its own, which fresh seeds found within 15,000 runs.
+- It listed only 128 commands, since we took more for a flood. A slow device dropped more than that in 3 s of faults, and a move then stopped an unprobed station for 10 s (`--slow` 932022734). The longer list ends with its 20 s, so that calm cells don't store it with every checkpoint.
+- A write that was open in a node's own history stayed open once that node had copied a peer's, and barred its command (`--repeats` 932016071). The same had been true of writes that the node had read in its log. Copying history now ends them all.
 
 ## Test
-`refusals::nor_does_it_run_under_a_leader_that_has_never_read_the_refusal` in the simulator, and the planted bug `restart-forgets-a-refusal`.
+`refusals::nor_does_it_run_under_a_leader_that_has_never_read_the_refusal` in the simulator, and the planted bug `restart-forgets-a-refusal`. `write_whose_end_lies_in_copied_history_bars_no_command` has the second fault of the first version.

@@ -513,6 +513,7 @@ impl Summary {
         }
         if self.records_breaks_from.is_some() {
             self.setpoints.push(self.len, record);
+            self.recent_drops.forget_old(record.time);
         }
         if let Some(standing) = self.standing.as_mut().filter(|_| !self.skips_unsettled)
             && let Some(attempt) = Attempt::of(self.len, record)

@@ -99,8 +99,10 @@ impl Commands {
         refusals.gap_at = refusals.gap_at.max(Some(until));
     }
 
-    /// Takes what is known of history that this process will never read.
+    /// Takes what is known of history that this process will never read. That may have ended any try
+    /// which it has seen, so it forgets those.
     pub fn handle_unread(&mut self, now: Now, drops: &RecentDrops) {
+        (0..self.remembered()).for_each(|place| self.attempts.at_mut(place).1.open_try = None);
         self.handle_gap(now.instant);
         self.refusals.get_or_insert_default().unread = Some((drops.clone(), now));
     }
@@ -143,13 +145,6 @@ impl Commands {
     pub(crate) fn tidy_refusals(&mut self, now: Instant, age_max: Duration) {
         let Some(refusals) = self.refusals.as_mut().filter(|it| it.tidy_at <= now) else { return };
         let is_old = |at: Instant| at + RETRY_WINDOW + age_max <= now;
-        for place in 0..self.attempts.attempts().len() {
-            // Its outcome lies in history that this node has copied unread.
-            if let Some(write) = self.attempts.at_mut(place).1.open_try.take_if(|it| is_old(it.at))
-            {
-                refusals.end(now, *write, &Outcome::InDoubt);
-            }
-        }
         let Refusals { runs, refused, unread, tidy_at, .. } = &mut **refusals;
         unread.take_if(|it| it.1.instant + KEPT_MAX + age_max <= now);
         runs.retain(|_, at| !is_old(*at));

@@ -91,11 +91,32 @@ fn nor_does_it_run_under_a_leader_that_has_never_read_the_refusal() {
     world.stop_waiting(first);
     world.connect_anew(first);
     assert!(is_refused(&mut world, |it| it.retry(first)).1);
+    world.inject(Fault::StallController(0), ms(100));
+    (0..300).for_each(|_| _ = world.write(B, 0));
     restart_leader_after_sealing(&mut world);
     world.run_for(ms(3_000));
     let history = passes(world);
     assert_eq!(deliveries(&history, first), 0);
     assert_eq!(deliveries(&history, other), 1, "another command runs as over a cable");
+}
+
+#[test]
+fn write_whose_end_lies_in_copied_history_bars_no_command() {
+    let mut world = plant(Settings { seal_every: ms(5), ..telling() }, 0);
+    world.inject(Fault::StallController(0), ms(200));
+    let first = world.write(C, 0).unwrap();
+    world.run_for(ms(195));
+    world.inject(Fault::Kill(B, Moment::Now), ms(4_000));
+    world.run_for(ms(20));
+    world.connect_anew(first);
+    world.poll(C, 0);
+    (0..72).for_each(|_| _ = write(&mut world, A));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    world.run_for(ms(500));
+    assert_eq!((world.leader(0), world.history().processes[3].has_installed), (Some(B), true));
+    let again = world.repeat(first).unwrap();
+    world.run_for(ms(100));
+    assert!(world.history().requests[again].answer().is_some());
 }
 
 #[test]
