@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
 
+use super::filter::Filter;
 use crate::unread::digest;
 use crate::write::Write;
 
@@ -82,9 +83,12 @@ pub(super) struct Mark {
     pub(super) lacking_since: u64,
 }
 
-/// Sorted, and no two overlap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Marks(Vec<(Place, Mark)>);
+pub(super) struct Marks {
+    /// Sorted, and no two overlap.
+    runs: Vec<(Place, Mark)>,
+    filter: Filter,
+}
 
 impl Place {
     fn at(&self, address: u16) -> (u64, u8, Table, u16) {
@@ -178,32 +182,34 @@ impl Mark {
 
 impl Marks {
     pub(super) fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.runs.len()
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (Place, &Mark)> {
-        self.0.iter().map(|(place, mark)| (*place, mark))
+        self.runs.iter().map(|(place, mark)| (*place, mark))
     }
 
     pub(super) fn of(&self, controller: u64) -> Self {
-        Self(self.0.iter().filter(|it| it.0.controller == controller).copied().collect())
+        let runs = self.runs.iter().filter(|it| it.0.controller == controller).copied().collect();
+        Self { runs, filter: self.filter.clone() }
     }
 
     pub(super) fn writers(&mut self, controller: u64) -> impl Iterator<Item = &mut Writer> {
-        let its = self.0.iter_mut().filter(move |it| it.0.controller == controller);
+        let its = self.runs.iter_mut().filter(move |it| it.0.controller == controller);
         its.map(|it| &mut it.1.writer)
+    }
+
+    #[inline]
+    pub(super) fn may_have(&self, place: &Place) -> bool {
+        !self.runs.is_empty() && self.filter.may_have(place)
     }
 
     /// Takes a write's outcome. Unless its addresses are `followed`, only a lack is remembered.
     pub(super) fn apply(&mut self, change: &Change, effect: Effect, is_followed: bool) {
         let (place, Span { start, last, .. }) = (change.place, change.place.span);
-        let from = self.0.partition_point(|(it, _)| it.at(it.span.last) < place.at(start));
+        let from = self.runs.partition_point(|(it, _)| it.at(it.span.last) < place.at(start));
         let overlaps = |(it, _): &&(Place, Mark)| it.at(it.span.start) <= place.at(last);
-        let until = from + self.0[from..].iter().take_while(overlaps).count();
+        let until = from + self.runs[from..].iter().take_while(overlaps).count();
         if from == until && !is_followed && effect == Effect::Confirmed {
             return;
         }
@@ -221,7 +227,7 @@ impl Marks {
         };
         let new = |old| change.mark(old, effect).filter(|it| is_followed || it.is_lacking());
         let (mut next, end) = (u32::from(start), u32::from(last) + 1);
-        for &(Place { span, .. }, old) in &self.0[from..until] {
+        for &(Place { span, .. }, old) in &self.runs[from..until] {
             let (its_start, its_end) = (u32::from(span.start), u32::from(span.last) + 1);
             put(its_start, next, Some(old));
             put(next, its_start, new(None));
@@ -230,27 +236,38 @@ impl Marks {
             next = its_end;
         }
         put(next, end, new(None));
-        self.0.splice(from..until, pieces);
+        let is_cleared = pieces.is_empty() && from < until;
+        pieces.iter().for_each(|it| self.filter.add(&it.0));
+        self.runs.splice(from..until, pieces);
+        if is_cleared {
+            self.renew_filter();
+        }
+    }
+
+    fn renew_filter(&mut self) {
+        self.filter = Filter::of(self.runs.iter().map(|it| &it.0));
     }
 
     /// Notes that the write at `index`, which was in doubt, has been confirmed.
     pub(super) fn amend(&mut self, index: u64) {
-        self.0.iter_mut().filter(|it| it.1.index == index).for_each(|it| it.1.doubted = 0);
+        self.runs.iter_mut().filter(|it| it.1.index == index).for_each(|it| it.1.doubted = 0);
     }
 
     pub(super) fn rename(&mut self, rename: impl Fn(&mut u64)) {
-        self.0.iter_mut().for_each(|it| rename(&mut it.0.controller));
-        self.0.sort_by_key(|it| it.0.controller);
+        self.runs.iter_mut().for_each(|it| rename(&mut it.0.controller));
+        self.runs.sort_by_key(|it| it.0.controller);
+        self.renew_filter();
     }
 
     /// Of the runs that are `chosen` by their controllers and addresses, keeps about `count`.
     pub(super) fn keep_newest(&mut self, count: usize, chosen: impl Fn(u64, Span) -> bool) {
         let is_chosen = |it: &(Place, Mark)| chosen(it.0.controller, it.0.span);
         let mut indexes =
-            Vec::from_iter(self.0.iter().filter(|it| is_chosen(it)).map(|it| it.1.index));
+            Vec::from_iter(self.runs.iter().filter(|it| is_chosen(it)).map(|it| it.1.index));
         if let Some(excess) = indexes.len().checked_sub(count + 1) {
             let newest_gone = *indexes.select_nth_unstable(excess).1;
-            self.0.retain(|it| it.1.index > newest_gone || !is_chosen(it));
+            self.runs.retain(|it| it.1.index > newest_gone || !is_chosen(it));
+            self.renew_filter();
         }
     }
 }

@@ -4,6 +4,7 @@
 //! the way by which that came. Any other address has one only while its last write has failed, so
 //! that a new interlock knows of the writes that were lost before it.
 
+mod filter;
 mod marks;
 mod news;
 
@@ -28,7 +29,7 @@ const CONTROLLERS_MAX: usize = 1024;
 /// Runs of followed addresses in one cell, which is eight times what one controller may list.
 const FOLLOWED_RUNS_MAX: usize = 1 << 15;
 /// Runs of other addresses. Every checkpoint has them, so only the newest failures stay.
-const OTHER_RUNS_MAX: usize = 128;
+const OTHER_RUNS_MAX: usize = 64;
 /// Room for more open writes than this is given back after a flood.
 const OPEN_ROOM_KEPT: usize = 64;
 
@@ -120,7 +121,8 @@ impl Setpoints {
             gap.close(&mut self.open);
         }
         match gap.take(&mut self.open, index, |it| it.index) {
-            Some(_) if self.marks.is_empty() && self.followed.is_empty() && confirms(outcome) => {}
+            Some(it)
+                if confirms(outcome) && !self.marks.may_have(&it.place) && !self.follows(&it) => {}
             Some(change) => self.end(&change, outcome, len),
             None if confirms(outcome) => self.marks.amend(index),
             None => {}
