@@ -7,7 +7,7 @@ the setpoint, and that the start runs once it has been written again. The contro
 
 from ..case import Expect, require, verdict, within
 from ..modbus import Device, usual_answer, write
-from ..plant import DEVICE, FILE, PATIENCE, PORT, Plant
+from ..plant import CELL, DEVICE, FILE, PATIENCE, PORT, Plant
 
 BUG = 2720
 EXPECT = Expect.SOUND
@@ -27,7 +27,13 @@ def run(trigger: bool) -> None:
     plant.file.write_text(text.replace(f"port = {PORT}\n", f"port = {PORT}\n{INTERLOCK}\n"))
     plant.succeed("apply", FILE, "--reason", "recipes")
     require(
-        within(PATIENCE, lambda: "revision" in plant.succeed("log", "--plant", FILE)),
+        within(
+            PATIENCE,
+            lambda: (
+                "revision"
+                in plant.succeed("log", "--plant", FILE, "--cell", CELL, "--format", "raw")
+            ),
+        ),
         "it isn't logged",
     )
 

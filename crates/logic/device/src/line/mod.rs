@@ -346,17 +346,19 @@ impl Connections {
 
     fn open(&self) -> impl Iterator<Item = &DeviceConnection> {
         let polls = self.polls.pollers.iter().map(|poller| &poller.channel);
-        [&self.writes, &self.onlookers.channel, &self.readers.channel, &self.readers.spare]
+        [&self.writes, &self.onlookers.channel, &self.readers.channel]
             .into_iter()
+            .chain(&self.readers.others)
             .chain(polls)
             .filter_map(|channel| channel.connection.as_deref())
     }
 
     fn open_mut(&mut self) -> impl Iterator<Item = &mut DeviceConnection> {
         let polls = self.polls.pollers.iter_mut().map(|poller| &mut poller.channel);
-        let Readers { channel, spare, .. } = &mut self.readers;
-        [&mut self.writes, &mut self.onlookers.channel, channel, spare]
+        let Readers { channel, others, .. } = &mut self.readers;
+        [&mut self.writes, &mut self.onlookers.channel, channel]
             .into_iter()
+            .chain(others)
             .chain(polls)
             .filter_map(|it| it.connection.as_deref_mut())
     }

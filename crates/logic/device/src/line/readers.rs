@@ -10,10 +10,14 @@
 //! 2. It answers probes on both connections at the same time. A gateway to a serial line would keep
 //!    a write behind a poll, and run it late.
 //!
+//! While several readers keep waiting for each other, a further trial asks for a connection for each, and
+//! for one more. They then get as many as it has served at once, but for that one.
+//!
 //! Some devices close their oldest connection for a new one. So the first step begins with nothing in
 //! flight, and only while no drive can depend on the first connection.
 
 use std::mem;
+use std::time::Duration;
 
 use qgate_types::{Instant, WriteSource};
 use serde::{Deserialize, Serialize};
@@ -28,7 +32,8 @@ use crate::line::step::Step;
 use crate::line::timing::{ACK_DELAY_MAX, RETEST_AFTER};
 use crate::request::Accepts;
 
-const SERVE: ChannelMode = ChannelMode::Serve(Accepts::Readers(SocketId::POLLS.0), None);
+/// The most connections that readers get.
+const READERS_MAX: usize = 8;
 /// One stall of this node can make two answers seem to come together.
 const PROOFS_MIN: u8 = 2;
 /// Probes that come late in a scan are answered too soon to show anything.
@@ -36,8 +41,12 @@ const ROUNDS_MAX: u8 = 3 * PROOFS_MIN;
 
 pub(crate) struct Readers {
     pub(crate) channel: Channel,
-    /// The third connection, which lasts until it has been answered.
-    pub(crate) spare: Channel,
+    /// The third connection and any beyond it. The first `open` are on trial, or carry polls.
+    pub(crate) others: Vec<Channel>,
+    open: usize,
+    /// None of those is opened for polls before this.
+    others_at: Instant,
+    slots: Slots,
     state: State,
     /// When the present connection was asked for.
     since: Instant,
@@ -55,6 +64,7 @@ pub(crate) struct Readers {
 pub struct Vetting {
     room: Room,
     proofs: u8,
+    slots: Slots,
 }
 
 /// What the device last did with further connections.
@@ -70,6 +80,17 @@ enum Room {
     Ample,
 }
 
+/// What trials have shown of a device whose room is [ample](Room::Ample).
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Slots {
+    /// The most connections beyond two that it has served at once.
+    served: usize,
+    /// It has failed a trial of more, and gets no other.
+    are_all: bool,
+    /// It turned the rest away, and so keeps those that it has.
+    refuses: bool,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Closed,
@@ -78,7 +99,8 @@ enum State {
     /// The first connection takes no request before `held_until`.
     Opening {
         held_until: Instant,
-        needs_spare: bool,
+        /// This is the trial of a connection for each reader.
+        asks_more: bool,
     },
     /// A round waits for a poll's turn, after the first connection has had so many requests.
     Due {
@@ -97,7 +119,10 @@ impl Readers {
     pub(crate) fn new() -> Self {
         Self {
             channel: Channel::new(SocketId::POLLS),
-            spare: Channel::new(SocketId(SocketId::POLLS.0 + 1)),
+            others: Vec::new(),
+            open: 0,
+            others_at: Instant::default(),
+            slots: Slots::default(),
             state: State::Closed,
             since: Instant::default(),
             room: Room::Unknown,
@@ -109,12 +134,12 @@ impl Readers {
     }
 
     pub(crate) fn vetting(&self) -> Vetting {
-        Vetting { room: self.room, proofs: self.proofs }
+        Vetting { room: self.room, proofs: self.proofs, slots: self.slots }
     }
 
     pub(crate) fn take_vetting(&mut self, theirs: Vetting) {
         if theirs.room != Room::Unknown {
-            (self.room, self.proofs) = (theirs.room, theirs.proofs);
+            (self.room, self.proofs, self.slots) = (theirs.room, theirs.proofs, theirs.slots);
         }
     }
 
@@ -172,7 +197,7 @@ impl Readers {
     pub(crate) fn close(&mut self, step: &mut Step<'_>) {
         if mem::replace(&mut self.state, State::Closed) != State::Closed {
             self.channel.close(step);
-            self.spare.close(step);
+            self.close_others(step);
         }
         let Profile { may_be_full, has_newcomer, has_readers, .. } = &mut *step.profile;
         (*may_be_full, *has_newcomer, *has_readers) = Default::default();
@@ -181,22 +206,20 @@ impl Readers {
     pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
         let own = match self.state {
             State::Closed | State::Wanted => return Instant::NEVER,
-            State::Opening { held_until, needs_spare } => {
-                let mode = if needs_spare { SERVE } else { ChannelMode::Rest };
-                let spare_at = self.spare.wake_at(now, profile, mode);
-                [held_until, answers_due_at(self.since, profile), spare_at]
-            }
-            State::Comparing { sent_at, .. } => [answers_due_at(sent_at, profile); 3],
-            State::Due { .. } | State::Serving => [Instant::NEVER; 3],
+            State::Opening { held_until, .. } => [held_until, answers_due_at(self.since, profile)],
+            State::Comparing { sent_at, .. } => [answers_due_at(sent_at, profile); 2],
+            State::Due { .. } | State::Serving => [Instant::NEVER; 2],
         };
-        let coming = own.into_iter().filter(|&at| at > now);
-        coming.fold(self.channel.wake_at(now, profile, SERVE), Instant::min)
+        let others = (1..).zip(&self.others[..self.open]).filter(|it| !it.1.was_turned_away());
+        let others = others.map(|(place, it)| it.wake_at(now, profile, serve(place)));
+        let coming = own.into_iter().chain(others).filter(|&at| at > now);
+        coming.fold(self.channel.wake_at(now, profile, serve(0)), Instant::min)
     }
 
     fn is_worth_opening(&self, step: &Step<'_>) -> bool {
         let speed = &step.profile.speed;
         speed.is_slow()
-            && (self.proofs >= PROOFS_MIN || costs_writes(step))
+            && (self.proofs >= PROOFS_MIN || costs_writes(step) || costs_polls(step))
             && step.now >= self.retry_at
             // A new connection's first answer can take two scans, and requests wait no longer for it.
             && speed.answer_patience() < ACK_DELAY_MAX.min(step.settings().timeout / 2)
@@ -223,10 +246,24 @@ impl Readers {
         matches!(self.room, Room::Unknown | Room::Silent)
     }
 
+    /// How many connections beyond two the readers may have. A successor needs a slot, unless it has
+    /// the source address. A cut-off node's polls need one too, at a device that may evict for them.
+    fn others_max(&self, lacks_source: bool) -> usize {
+        self.slots.served.saturating_sub((lacks_source || !self.slots.refuses).into())
+    }
+
+    /// Whether a trial of more connections could help the readers, and would risk no drive.
+    fn wants_more(&self, step: &Step<'_>, writes: &Channel) -> bool {
+        self.room == Room::Ample
+            && self.proofs >= PROOFS_MIN
+            && !self.slots.are_all
+            && self.slots.served < step.queue().crowd().min(READERS_MAX)
+            && !has_drive(step, writes)
+    }
+
     fn prepare(&mut self, step: &mut Step<'_>, writes: &Channel, lacks_source: bool) -> State {
-        let (now, queue, may_evict) = (step.now, &step.device.queue, self.may_evict());
-        let has_drive = queue.writers.are_in_command()
-            && writes.connection.as_ref().is_some_and(|it| it.has_written);
+        let (now, queue, asks_more) = (step.now, &step.device.queue, self.wants_more(step, writes));
+        let (may_evict, has_drive) = (self.may_evict() || asks_more, has_drive(step, writes));
         let has_polls = self.state == State::Wanted || queue.has_polls() || has_poll(writes);
         if may_evict && has_drive || !has_polls || !is_settled(step, writes) {
             return State::Closed;
@@ -234,16 +271,64 @@ impl Readers {
         if may_evict && !self.takes_turn(step, writes) {
             return State::Wanted;
         }
-        (self.since, self.rounds, step.profile.has_evicted) = (now, 0, false);
-        let held_until =
-            if may_evict { now + step.profile.speed.answered_within(false) } else { now };
         let needs_spare = match self.room {
             Room::Unknown => true,
             Room::Silent | Room::Short => lacks_source,
             // A cut-off node may have the third.
             Room::Ample => lacks_source && !has_drive,
         };
-        State::Opening { held_until, needs_spare }
+        self.open_others(if asks_more {
+            queue.crowd().min(READERS_MAX)
+        } else {
+            needs_spare.into()
+        });
+        (self.since, self.rounds, step.profile.has_evicted) = (now, 0, false);
+        // A device may accept only one connection in each scan.
+        let wait = step.profile.speed.answered_within(false) * (self.open.max(1) as u32 + 1) / 2;
+        State::Opening { held_until: if may_evict { now + wait } else { now }, asks_more }
+    }
+
+    fn open_others(&mut self, count: usize) {
+        let new = (self.others.len()..count).map(|it| SocketId(SocketId::POLLS.0 + 1 + it));
+        self.others.extend(new.map(Channel::new));
+        self.open = count;
+    }
+
+    fn close_others(&mut self, step: &mut Step<'_>) {
+        self.others[..mem::take(&mut self.open)].iter_mut().for_each(|it| it.close(step));
+    }
+
+    /// Drives the connections that carry polls. Says whether the first of them is still there.
+    fn serve_polls(&mut self, step: &mut Step<'_>, is_wanted: bool, writes: &Channel) -> bool {
+        // That trial begins with one connection, so that an eviction can cost no request.
+        let is_wanted = is_wanted && !self.wants_more(step, writes);
+        let lacks_source = step.cell.source == WriteSource::Own;
+        let count = match is_wanted && step.now >= self.others_at {
+            true => self.others_max(lacks_source).min(step.queue().crowd().saturating_sub(1)),
+            false => 0,
+        };
+        self.open_others(count.max(self.open));
+        let is_there =
+            self.channel.drive_once(step, if is_wanted { serve(0) } else { ChannelMode::Rest });
+        let mut open = 0;
+        for (place, other) in (1..).zip(&mut self.others[..self.open]) {
+            // One that is no longer needed stays for a while, since the readers may only have paused.
+            let is_kept = is_wanted
+                && is_there
+                && other.connection.is_some()
+                && step.now.since(other.idle_since()) < RETEST_AFTER;
+            let mode = if place <= count || is_kept { serve(place) } else { ChannelMode::Rest };
+            if other.drive_once(step, mode) {
+                open = place;
+            } else {
+                other.close(step);
+                if mode != ChannelMode::Rest {
+                    self.others_at = step.now + RETEST_AFTER * 4_u32.pow(FAILURES_MAX);
+                }
+            }
+        }
+        self.open = open;
+        is_there || !is_wanted && self.open > 0
     }
 
     /// Drives the connections. Returns the next state, unless they are to be closed.
@@ -255,30 +340,43 @@ impl Readers {
     ) -> Option<State> {
         let now = step.now;
         if self.state == State::Serving {
-            let mode = if is_wanted { SERVE } else { ChannelMode::Rest };
-            // It must not keep a slot that the connection for writes needs.
+            // They must not keep a slot that the connection for writes needs.
             let is_in_the_way = writes.connection.as_ref().is_some_and(|it| it.is_unserved());
-            return (!is_in_the_way && self.channel.drive_once(step, mode)).then_some(self.state);
+            return (!is_in_the_way && self.serve_polls(step, is_wanted, writes))
+                .then_some(self.state);
         }
-        if !(is_wanted && self.has_first(writes) && vet(&mut self.channel, step)) {
+        if !(is_wanted && self.has_first(writes) && vet(&mut self.channel, 0, step)) {
             return None;
         }
         let answers = [answers_of(writes), answers_of(&self.channel)];
         match self.state {
-            State::Opening { needs_spare, .. } => {
-                if needs_spare && !vet(&mut self.spare, step) {
-                    return None;
+            State::Opening { asks_more, .. } => {
+                let (mut served, mut refused) = (0, 0);
+                for (place, other) in (1..).zip(&mut self.others[..self.open]) {
+                    if !other.was_turned_away() && vet(other, place, step) {
+                        served += usize::from(answers_of(other) > 0);
+                    } else if asks_more && other.was_turned_away() {
+                        refused += 1;
+                    } else {
+                        return None;
+                    }
                 }
-                if answers[1] == 0 || needs_spare && answers_of(&self.spare) == 0 {
-                    return (now < answers_due_at(self.since, step.profile)).then_some(self.state);
+                let is_overdue = now >= answers_due_at(self.since, step.profile);
+                if answers[1] == 0 || served + refused < self.open && !(asks_more && is_overdue) {
+                    return (!is_overdue).then_some(self.state);
                 }
-                self.spare.close(step);
-                if needs_spare {
-                    self.room = Room::Ample;
+                if asks_more {
+                    let are_all = served < self.open;
+                    let refuses = are_all && served + refused == self.open;
+                    self.slots = Slots { served, are_all, refuses };
+                } else if self.open > 0 {
+                    (self.room, self.slots.served) = (Room::Ample, self.slots.served.max(1));
                 } else if self.room == Room::Silent {
                     self.room = Room::Short;
                 }
-                step.profile.may_be_full = self.room != Room::Ample;
+                self.close_others(step);
+                let uses_all = self.slots.refuses && step.cell.source != WriteSource::Own;
+                step.profile.may_be_full = self.room != Room::Ample || uses_all;
                 self.next_round(step, writes)
             }
             State::Due { .. } if self.takes_turn(step, writes) => {
@@ -296,7 +394,9 @@ impl Readers {
                 };
                 // Served in turn, the second would take as long again.
                 let (first, second) = (first_at.since(sent_at), now.since(first_at));
-                if first >= step.timing().fair_chance() / 2 {
+                if first
+                    >= step.timing().fair_chance().min(step.profile.speed.longest_answer_time()) / 2
+                {
                     self.proofs = if second < first / 2 { self.proofs + 1 } else { 0 };
                     if self.proofs == 0 {
                         return None;
@@ -328,12 +428,18 @@ impl Readers {
         if self.state == State::Serving && now >= self.since + RETEST_AFTER {
             self.failures = 0;
         }
-        if is_opening && step.profile.has_evicted {
+        if matches!(self.state, State::Opening { asks_more: true, .. }) {
+            // What the first trial has shown still holds.
+            self.slots.are_all = true;
+        } else if self.state == State::Serving && self.wants_more(step, writes) {
+            // They have made way for the next trial.
+        } else if is_opening && step.profile.has_evicted {
             step.note(Trouble::Evicts);
             self.retry_at = Instant::NEVER;
         } else if was_wanted && (self.state == State::Serving || self.has_first(writes)) {
             // By now it has closed the new connection, or has had the time to close the first.
-            let is_refused = self.channel.was_turned_away() || self.spare.was_turned_away();
+            let is_refused = self.channel.was_turned_away()
+                || self.others[..self.open].iter().any(Channel::was_turned_away);
             let is_ignored = self.channel.connection.is_some()
                 && now >= answers_due_at(self.since, step.profile);
             if is_opening && (is_refused || is_ignored) {
@@ -358,11 +464,27 @@ fn costs_writes(step: &Step<'_>) -> bool {
             || step.queue().expired_writes > 0)
 }
 
+/// Whether readers keep waiting for each other, as they wouldn't without the gate.
+fn costs_polls(step: &Step<'_>) -> bool {
+    step.queue().crowd() > 1 && step.profile.speed.keeps_taking(Duration::ZERO)
+}
+
+/// Whether a drive may stop if the connection for writes ends.
+fn has_drive(step: &Step<'_>, writes: &Channel) -> bool {
+    step.queue().writers.are_in_command()
+        && writes.connection.as_ref().is_some_and(|it| it.has_written)
+}
+
+/// The mode of the readers' connection at this place.
+fn serve(place: usize) -> ChannelMode {
+    ChannelMode::Serve(Accepts::Readers(SocketId::POLLS.0 + place), None)
+}
+
 /// Drives a connection that gets its first probe and nothing else. Says whether it's still there.
-fn vet(channel: &mut Channel, step: &mut Step<'_>) -> bool {
+fn vet(channel: &mut Channel, place: usize, step: &mut Step<'_>) -> bool {
     let is_asked = requests_of(channel) > 0;
     step.profile.in_flight_elsewhere = if is_asked { usize::MAX } else { 0 };
-    let is_there = channel.drive_once(step, SERVE);
+    let is_there = channel.drive_once(step, serve(place));
     step.profile.in_flight_elsewhere = 0;
     is_there
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use qgate_types::{Instant, Timing};
 
 use self::entries::Entries;
-use self::polls::{PollEntry, Returning};
+use self::polls::{Crowd, PollEntry, Returning};
 pub(crate) use self::writers::CarriedWriter;
 pub use self::writers::Presence;
 use self::writers::Writers;
@@ -40,6 +40,7 @@ pub struct Queue {
     polls: Entries<PollEntry>,
     demands: VecDeque<Demand>,
     returning: Returning,
+    crowd: Crowd,
     pub(crate) writers: Writers,
     /// The next poll was last found to need another connection than the one for writes.
     has_onlooker: bool,

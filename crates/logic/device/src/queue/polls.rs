@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use qgate_consensus::Instant;
 use qgate_types::DELAY_MAX;
+use smallvec::SmallVec;
 
 use super::Queue;
 use crate::request::{Accepts, Asker, Poll, ReadPdu};
@@ -23,6 +24,8 @@ use crate::request::{Accepts, Asker, Poll, ReadPdu};
 const POLLS_MAX: usize = 1024;
 /// How many other polls are passed over in the search for twins.
 const SEARCH_MAX: usize = 64;
+/// Screens that poll now and then meet by chance, but not most of the time.
+const CROWD_STREAK_MIN: u32 = 16;
 
 /// One station's poll. Twins that share a request each keep their own.
 pub(crate) struct PollEntry {
@@ -59,6 +62,15 @@ impl PollEntry {
     }
 }
 
+/// The readers that keep meeting at a slow controller.
+#[derive(Default)]
+pub(super) struct Crowd {
+    /// The most that have had polls open at once, and by how many the polls that met another
+    /// reader's have lately outnumbered the rest.
+    size: usize,
+    streak: u32,
+}
+
 /// The stations that have just had a shared answer, and have yet to ask again.
 #[derive(Default)]
 pub(super) struct Returning {
@@ -92,6 +104,39 @@ impl Queue {
             .is_some_and(|at| at <= sent_by && at + DELAY_MAX / 2 <= now)
     }
 
+    /// How many readers keep having polls open at once, or 0.
+    pub(crate) fn crowd(&self) -> usize {
+        if self.crowd.streak >= CROWD_STREAK_MIN { self.crowd.size } else { 0 }
+    }
+
+    /// Whether the station of the first write has sent it behind a poll that is in flight on the
+    /// connection for writes.
+    pub(crate) fn follows_own_poll(&self) -> bool {
+        let mut ahead = self.polls.in_flight().filter(|it| it.sent_as().connection == 0);
+        self.first_write().is_some_and(|write| ahead.any(|it| it.asker.station == write.station))
+    }
+
+    /// Counts the readers with open polls that no one request could serve.
+    #[cold]
+    fn count_crowd(&mut self) {
+        let mut apart = SmallVec::<[&PollEntry; 8]>::new();
+        for it in self.polls.in_flight().chain(self.polls.waiting()).take(SEARCH_MAX) {
+            let shares = |other: &&PollEntry| {
+                other.asker.station == it.asker.station || other.poll.is_twin_of(&it.poll)
+            };
+            if self.writers.is_reader(it.asker.station) && !apart.iter().any(shares) {
+                apart.push(it);
+            }
+        }
+        let (count, Crowd { size, streak }) = (apart.len(), &mut self.crowd);
+        // Readers that share a scan come back together, and the first of them finds nobody.
+        *streak = match count {
+            2.. => (*streak + 1).min(2 * CROWD_STREAK_MIN),
+            _ => streak.saturating_sub(1),
+        };
+        *size = if *streak == 0 { 0 } else { count.max(*size) };
+    }
+
     /// The unit of the first poll.
     pub(crate) fn polled_unit(&self) -> Option<u8> {
         self.polls.first().map(|it| it.poll.unit)
@@ -114,6 +159,9 @@ impl Queue {
         let poll = Poll { number: self.poll_count, unit, pdu: ReadPdu::from_slice(pdu) };
         let entry = PollEntry { poll, asker, worked, expires, round, state: PollState::Waiting };
         self.polls.insert(self.polls.partition_point(|it| it.round <= round), entry);
+        if self.answer_time.is_some() && self.writers.is_reader(asker.station) {
+            self.count_crowd();
+        }
         (self.polls.len() > POLLS_MAX).then(|| self.polls.remove(POLLS_MAX).asker)
     }
 

@@ -26,6 +26,8 @@ const DEADLINE: Duration = Duration::from_millis(50);
 pub(crate) const AMPLE: Duration = Duration::from_secs(15);
 /// Polls of this unit stand for those of a screen that hasn't written.
 pub(crate) const WATCHED: u8 = 177;
+/// The polls of each of these come from a screen of its own.
+pub(crate) const SCREENS: [u8; 3] = [WATCHED, WATCHED + 1, WATCHED + 2];
 
 /// The writes to this unit come from a station that always sends the same id.
 pub(crate) const FIXED_ID_UNIT: u8 = 40;
@@ -176,8 +178,12 @@ impl<N: Network> Rig<N> {
         self.fate(&order)
     }
 
+    pub(crate) fn has_ended(&self, order: &Order) -> bool {
+        self.queue.fates.contains_key(order)
+    }
+
     pub(crate) fn fate(&mut self, order: &Order) -> Fate {
-        self.run_until(|rig| rig.queue.fates.contains_key(order));
+        self.run_until(|rig| rig.has_ended(order));
         self.queue.fates[order].clone()
     }
 
@@ -351,7 +357,7 @@ impl Script {
                 Dispatch::Demand(demand) => device.queue.demand(demand),
                 Dispatch::Poll(order) => {
                     let (requester, station) = (self.enter(&order), station_of(order.unit));
-                    self.is_watched = order.unit == WATCHED;
+                    self.is_watched = SCREENS.contains(&order.unit);
                     // Each has a connection of its own, so that none waits for another's order.
                     let connection = requester.origin.sequence;
                     let asker =
@@ -493,7 +499,11 @@ impl Script {
 
 /// The screen has an address of its own.
 fn station_of(unit: u8) -> StationKey {
-    std::net::SocketAddr::from(([10, 0, 0, 1], 1 + u16::from(unit == WATCHED))).into()
+    std::net::SocketAddr::from((
+        [10, 0, 0, 1],
+        1 + SCREENS.iter().position(|&it| it == unit).map_or(0, |it| it as u16 + 1),
+    ))
+    .into()
 }
 
 /// Nothing lies in transit in these tests' networks, so a hold ends soon after its write's deadline.

@@ -241,6 +241,24 @@ impl Channel {
         }
     }
 
+    /// Whether the next write leaves without waiting for the answer to a poll, which it may not outlast.
+    /// Its own station has sent it behind that poll, so a cable would bring the device both. Only a device
+    /// that has passed the trial of a second connection is known to be no gateway.
+    fn may_follow_poll(
+        &self,
+        step: &Step<'_>,
+        connection: &DeviceConnection,
+        accepts: Accepts,
+    ) -> bool {
+        accepts == Accepts::Writers
+            && step.settings().max_in_flight == 1
+            && step.queue().follows_own_poll()
+            && self.is_clear(step.profile)
+            && !step.profile.is_single_use()
+            && connection.is_sound()
+            && connection.has_lone_poll()
+    }
+
     /// Takes replies and sends requests, and says whether the connection should end.
     fn exchange(
         &mut self,
@@ -271,6 +289,10 @@ impl Channel {
             }
             if let Some(restart) = self.restart(step, connection, accepts) {
                 self.batch.push(restart);
+            } else if self.may_follow_poll(step, connection, accepts) {
+                step.profile.speed.takes_one_more = true;
+                self.fill_batch(step, connection, Accepts::Writes);
+                step.profile.speed.takes_one_more = false;
             } else if connection.requests == 0 || !step.profile.is_single_use() {
                 self.fill_batch(step, connection, accepts);
             } else if connection.is_idle() && is_on_trial(connection, now, step.profile) {

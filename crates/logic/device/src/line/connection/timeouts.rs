@@ -10,6 +10,11 @@ use crate::line::step::Step;
 use crate::line::timing::{REACTION_MAX, SILENCES_MAX};
 
 impl DeviceConnection {
+    /// Whether one poll is all that its device may have yet to read.
+    pub(crate) fn has_lone_poll(&self) -> bool {
+        self.silences == 0 && self.flights.len() == 1 && matches!(self.flights[0].job, Job::Poll(_))
+    }
+
     /// The oldest request has been acknowledged, but not answered in time.
     pub(super) fn time_out_oldest(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
         if self.take_odd_reply(step) {

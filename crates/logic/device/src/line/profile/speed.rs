@@ -32,6 +32,8 @@ pub(crate) struct Speed {
     /// What a request takes, once one has timed out for no cause but those before it.
     turn_time: Option<Duration>,
     answers: u64,
+    /// Set while one write may go beyond the window.
+    pub(crate) takes_one_more: bool,
     slowness: Slowness,
     /// That of its reads, and of its writes once it has answered one.
     quickness: (u8, Option<u8>),
@@ -95,7 +97,9 @@ impl Speed {
 
     /// How many requests it may have in flight, so that the last is answered with a turn to spare.
     pub(crate) fn window(&self, settings: &Controller) -> usize {
-        let Some(turn) = self.turn_time else { return settings.max_in_flight };
+        let Some(turn) = self.turn_time else {
+            return settings.max_in_flight + usize::from(self.takes_one_more);
+        };
         let turns = settings.timeout.div_duration_f64(turn) as usize;
         turns.saturating_sub(1).clamp(1, settings.max_in_flight)
     }

@@ -13,7 +13,7 @@ use super::Rig;
 use super::clock::{now, sleep, until};
 use super::device::{Device, Peer};
 use super::network::Stream;
-use crate::rig::{AMPLE, Dispatch, Fate, MS, WATCHED};
+use crate::rig::{AMPLE, Dispatch, Fate, MS, SCREENS, WATCHED};
 
 const SCAN: Duration = Duration::from_millis(60);
 
@@ -265,4 +265,74 @@ fn a_hang_up_leaves_an_unwatched_device_without_a_client_and_needs_no_new_trial(
     assert!(plc.connections() <= 1);
     poll_until(&mut rig, now() + 4 * SCAN);
     assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered);
+}
+
+/// Three screens poll without a pause for so many scans. Says how many answers they got in each.
+fn crowd_for(rig: &mut Rig, scans: u32) -> f64 {
+    let (end, mut answers) = (now() + scans * SCAN, 0);
+    let mut open = SCREENS.map(|unit| rig.queue_poll(unit, 1));
+    while now() < end {
+        rig.run_for(MS);
+        for (poll, unit) in open.iter_mut().zip(SCREENS) {
+            if rig.has_ended(poll) {
+                assert_eq!(rig.fate(poll), Fate::Answered);
+                (*poll, answers) = (rig.queue_poll(unit, 1), answers + 1);
+            }
+        }
+    }
+    assert!(open.iter().all(|poll| rig.fate(poll) == Fate::Answered));
+    f64::from(answers) / f64::from(scans)
+}
+
+#[test]
+fn screens_that_wait_for_each_other_get_as_many_connections_as_leave_a_way_in() {
+    use WhenFull::{Evicts, Ignores, Refuses};
+    for (slots, when_full, has_source_address, used) in [
+        (8, Evicts, false, 4),
+        (4, Refuses, true, 4),
+        (4, Refuses, false, 3),
+        (4, Ignores, true, 3),
+        (3, Refuses, true, 3),
+        (4, Evicts, true, 2),
+        (3, Evicts, true, 2),
+    ] {
+        let plc = Plc::new(slots, when_full, false);
+        let mut rig = plc.line(has_source_address);
+        crowd_for(&mut rig, 100);
+        let (connects, case) = (rig.report().connects, (slots, when_full, has_source_address));
+        let rate = crowd_for(&mut rig, 100);
+        assert!(rate > 0.95 * (used - 1) as f64, "{case:?}: {rate}");
+        assert_eq!((plc.connections(), rig.report().connects), (used, connects), "{case:?}");
+        assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered);
+        assert_eq!(rig.report().diagnosis, None, "{case:?}");
+        poll_until(&mut rig, now() + 60 * SCAN);
+        assert_eq!(plc.connections(), 2, "a lone screen needs no more");
+    }
+}
+
+#[test]
+fn but_a_drive_s_connection_is_not_risked_for_them() {
+    let plc = Plc::new(3, WhenFull::Evicts, false);
+    let mut rig = plc.line(true);
+    rig.queue.has_writers = true;
+    poll_until(&mut rig, now() + 15 * SCAN);
+    assert_eq!(rig.write(1), Fate::Answered);
+    crowd_for(&mut rig, 100);
+    assert!(plc.connections() == 2 && plc.has_kept_first_connection(&mut rig));
+}
+
+#[test]
+fn a_write_that_its_station_has_sent_behind_a_poll_follows_that_at_once_if_the_device_has_passed() {
+    for (slots, has_passed) in [(4, true), (1, false)] {
+        let plc = Plc::new(slots, WhenFull::Refuses, false);
+        let mut rig = plc.line(true);
+        rig.queue.has_writers = true;
+        poll_until(&mut rig, now() + 45 * SCAN);
+        assert_eq!(rig.write(1), Fate::Answered);
+        let poll = rig.queue_poll(1, 1);
+        rig.run_for(MS);
+        let write = rig.queue_write(1, 45 * MS);
+        assert_eq!(rig.fate(&poll), Fate::Answered);
+        assert_eq!(rig.fate(&write) == Fate::Answered, has_passed);
+    }
 }
