@@ -10,10 +10,12 @@
 //! take on so many fewer.
 //!
 //! A deferred poll is never dropped for the loop's sake. Its station waits for it, and so slows down
-//! until the loop keeps up. Hosts take turns, and so do each host's ports, so a flood delays others by
+//! until the loop keeps up. Only a station that doesn't wait has further polls refused, and only when
+//! deferring has failed. Hosts take turns, and so do each host's ports, so a flood delays others by
 //! one connection at a time.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -40,7 +42,11 @@ const PRESSED_PERCENT: u32 = 50;
 /// It's overloaded once reads have waited twice as long as a late one for this many. A burst or a
 /// failover is over sooner.
 const OVERLOADED_PERCENT: u32 = 275;
-/// No longer time is remembered of either.
+/// Deferring has failed when turns with hardly a poll have taken twice their time for this many.
+const SWAMPED_PERCENT: u32 = 50;
+/// The most requests that the Modbus messaging guide lets a station keep open.
+const OPEN_POLLS_MAX: usize = 16;
+/// No longer time is remembered of any.
 const REMEMBERED_PERCENT: u32 = 375;
 
 /// A connection's host and port.
@@ -52,7 +58,11 @@ type FairQueue<T> = RoundRobin<IpAddr, RoundRobin<usize, VecDeque<T>>>;
 pub struct Intake {
     /// A hundredth of the deadline.
     percent: Duration,
-    /// Those with input, and when each joined.
+    /// Those with input that wait for their time in the timetable, which comes first.
+    timed: BinaryHeap<Reverse<(Instant, u64, Source)>>,
+    /// The longest that any has to wait for that.
+    period: Duration,
+    /// The others with input, and when each joined.
     unread: FairQueue<(u64, Instant)>,
     /// Those with deferred polls, and those among them that have a write waiting for such.
     deferred: Deferred,
@@ -67,6 +77,8 @@ pub struct Intake {
     pressure: Duration,
     /// The same, for reads that are late although polls give way.
     lateness: Duration,
+    /// The same, for turns that are long although polls give way.
+    strain: Duration,
 }
 
 /// A queue that holds each connection once.
@@ -101,6 +113,8 @@ impl Intake {
     pub fn new(now: Instant, deadline: Duration) -> Self {
         Self {
             percent: deadline / 100,
+            timed: BinaryHeap::new(),
+            period: Duration::ZERO,
             unread: RoundRobin::default(),
             deferred: Deferred::default(),
             ahead_of_writes: Deferred::default(),
@@ -110,6 +124,7 @@ impl Intake {
             turn: Turn { began: now, ..Turn::default() },
             pressure: Duration::ZERO,
             lateness: Duration::ZERO,
+            strain: Duration::ZERO,
         }
     }
 
@@ -118,14 +133,34 @@ impl Intake {
         self.unread.push((host, (port, (connection, now))));
     }
 
+    /// The same, but from a later `time` on.
+    pub fn push_at(&mut self, time: Instant, source: Source, connection: u64) {
+        self.timed.push(Reverse((time, connection, source)));
+    }
+
+    /// The first such time.
+    pub fn due_at(&self) -> Instant {
+        self.timed.peek().map_or(Instant::NEVER, |it| it.0.0)
+    }
+
     /// Has a connection's polls wait for a later turn. They go sooner if it `has_write` behind them.
     pub fn defer(&mut self, source: Source, connection: u64, has_write: bool) {
         let queue = if has_write { &mut self.ahead_of_writes } else { &mut self.deferred };
         queue.push(source, connection);
     }
 
+    /// Says how long requests may now wait for the timetable, which doesn't make them late.
+    pub fn set_period(&mut self, period: Duration) {
+        self.period = period;
+    }
+
     /// Starts a turn's reading.
     pub fn begin_turn(&mut self, now: Instant) {
+        while self.due_at() <= now
+            && let Some(Reverse((time, connection, source))) = self.timed.pop()
+        {
+            self.push(time, source, connection);
+        }
         let last = std::mem::replace(&mut self.turn, Turn { began: now, ..Turn::default() });
         let (passed, wait) = (now.since(last.began), last.longest_wait.unwrap_or_default());
         let follow = |time: Duration, goes_on| match goes_on {
@@ -135,6 +170,8 @@ impl Intake {
         };
         self.pressure = follow(self.pressure, last.has_left_work || self.is_late(wait));
         self.lateness = follow(self.lateness, self.is_late(wait / 2));
+        let is_long = last.has_left_work && passed > self.percent * (2 * TURN_PERCENT);
+        self.strain = follow(self.strain, is_long && self.quota < COUNTED_PER_CONNECTION as f32);
         self.excess = (self.excess + last.polls as f32 - self.quota).max(0.0);
         // Only a turn that the next has followed at once shows how long its work took.
         if last.has_left_work {
@@ -180,10 +217,16 @@ impl Intake {
         self.turn.polls as f32 + self.excess < self.quota
     }
 
+    /// Whether to refuse a poll whose connection has so many `open`. That station doesn't slow down
+    /// when its polls are deferred, and their growing queue would take the writes' time.
+    pub fn refuses_poll(&self, open: usize) -> bool {
+        open >= OPEN_POLLS_MAX && self.strain >= self.percent * SWAMPED_PERCENT
+    }
+
     /// Notes how many requests a read has let go on, and the age of its newest, if any.
     pub fn handle_read(&mut self, writes: usize, polls: usize, age: Duration) {
         self.count(writes, polls);
-        self.turn.longest_wait = self.turn.longest_wait.max(Some(age));
+        self.turn.longest_wait = self.turn.longest_wait.max(Some(age.saturating_sub(self.period)));
     }
 
     /// Notes how many deferred polls have gone on. They may have gone already by the other queue.
@@ -220,7 +263,7 @@ impl Intake {
         self.turn.began
     }
 
-    /// Whether any connection waits.
+    /// Whether any connection waits for a turn.
     pub fn has_work(&self) -> bool {
         !(self.unread.is_empty()
             && self.deferred.order.is_empty()
@@ -234,6 +277,7 @@ impl Intake {
 
     /// Frees the room of hosts that have nothing waiting.
     pub fn shrink(&mut self) {
+        self.timed.shrink_to(2 * self.timed.len());
         self.unread.shrink();
         for queue in [&mut self.deferred, &mut self.ahead_of_writes] {
             queue.order.shrink();

@@ -8,15 +8,17 @@
 //! A gap pays only if something may join the batch, so there are none until requests overlap, and no
 //! long ones until many do.
 //!
-//! A full loop is as short of cores as can be. Writes can't afford longer turns there, but polls get
-//! their longest gap.
+//! A full loop is as short of cores as can be. It goes by a [`Timetable`], and its gaps are fractions
+//! of that period.
 //!
 //! Where no whole core is free for it, a crowded loop also takes its turns ahead of the other work.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_types::{Instant, PATIENCE, Timing};
+use qgate_types::{Instant, Timetable, Timing};
+
+use crate::period::Period;
 
 /// The gaps grow while other work takes from the first to the last of these shares of the cores.
 /// `journal/crowded-machines.md` has the loads on either side.
@@ -31,6 +33,9 @@ const TURN_GAP_MAX: Duration = Duration::from_millis(2);
 const TURN_GAPS_PER_DEADLINE: u32 = 25;
 /// Polls are most of the packets, and can wait for this many turns.
 const TURNS_PER_POLL_GAP: u32 = 5;
+/// A write's commit takes about five turns and one flush, and should fit half a period.
+const TURNS_PER_PERIOD: u32 = 12;
+const FLUSHES_PER_PERIOD: u32 = 6;
 /// A loop runs in real time with this many cores idle. With more, it would find a core anyway. With
 /// fewer, it would starve the kernel's own workers, which a flush needs.
 const REAL_TIME_IDLE_CORES: Range<f32> = 0.1..1.5;
@@ -47,7 +52,7 @@ pub struct Pace {
     /// Until when several connections count as busy at once, and until when many do.
     several_until: Instant,
     many_until: Instant,
-    full_until: Instant,
+    period: Period,
     turns_without_rest: u32,
 }
 
@@ -86,19 +91,23 @@ pub struct Gaps {
     pub poll: Duration,
     /// The longest that a flush waits for more writes. A long turn has gathered them already.
     pub flush: Duration,
+    /// The least time from one flush to the next, however many writes wait.
+    pub flush_min: Duration,
+    /// When each cell is served.
+    pub timetable: Timetable,
 }
 
 impl Pace {
     /// The pace for a plant with this deadline, on an idle machine.
     pub fn new(deadline: Duration) -> Self {
-        let (cores, several_until, many_until, full_until, turns_without_rest) = Default::default();
+        let (cores, several_until, many_until, turns_without_rest) = Default::default();
         Self {
             deadline,
             many: MANY_CONNECTIONS,
             cores,
             several_until,
             many_until,
-            full_until,
+            period: Period::new(deadline),
             turns_without_rest,
         }
     }
@@ -118,9 +127,10 @@ impl Pace {
         }
     }
 
-    /// Notes that requests have long been waiting for the loop.
-    pub fn handle_pressure(&mut self, now: Instant) {
-        self.full_until = now + PATIENCE;
+    /// Notes that a turn has ended, and whether it has left work for the next.
+    pub fn end_turn(&mut self, began: Instant, now: Instant, is_behind: bool) {
+        // One connection's requests share their system calls already.
+        self.period.handle_turn(began, now, is_behind && now < self.many_until);
     }
 
     /// Notes how the cores are being used.
@@ -142,11 +152,15 @@ impl Pace {
         let longest = TURN_GAP_MAX.min(self.deadline / TURN_GAPS_PER_DEADLINE);
         let shortage = if now < self.many_until { self.shortage() } else { 0.0 };
         let gap = longest.mul_f32(shortage);
-        let is_full = now < self.full_until.min(self.many_until);
+        let turn = if self.cores.is_shared() { gap.max(TURN_GAP_MIN.min(longest)) } else { gap };
+        let timetable @ Timetable { period } = self.period.timetable();
+        let flush_min = period / FLUSHES_PER_PERIOD;
         Gaps {
-            turn: if self.cores.is_shared() { gap.max(TURN_GAP_MIN.min(longest)) } else { gap },
-            poll: if is_full { longest } else { gap } * TURNS_PER_POLL_GAP,
-            flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage),
+            turn: turn.max(period / TURNS_PER_PERIOD),
+            poll: (gap * TURNS_PER_POLL_GAP).max(period / 2),
+            flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage).max(flush_min),
+            flush_min,
+            timetable,
         }
     }
 
@@ -174,7 +188,7 @@ mod tests {
         let mut pace = Pace::new(Duration::from_millis(deadline_ms));
         pace.handle_busy(NOW - Duration::from_millis(ms_ago), busy);
         pace.handle_cores(CoreUse { others, idle: 0.0 });
-        let Gaps { turn, poll, flush } = pace.gaps(NOW);
+        let Gaps { turn, poll, flush, .. } = pace.gaps(NOW);
         [turn, poll, flush].map(|gap| (gap.as_micros() + 50) / 100)
     }
 
@@ -195,14 +209,15 @@ mod tests {
     }
 
     #[test]
-    fn a_full_loop_gathers_only_polls_and_only_those_of_many_connections() {
-        let ms = Duration::from_millis;
-        for (busy, ago, poll) in [(8, ms(100), ms(10)), (7, ms(0), ms(0)), (8, ms(300), ms(0))] {
-            let mut pace = Pace::new(ms(50));
+    fn a_loop_that_many_connections_keep_behind_goes_by_a_timetable() {
+        let turn = Duration::from_millis(1);
+        for (busy, micros) in [(7, [200, 0, 0, 0]), (8, [1_041, 6_250, 2_083, 12_500])] {
+            let mut pace = Pace::new(Duration::from_millis(50));
             pace.handle_busy(NOW, busy);
-            let usual = pace.gaps(NOW);
-            pace.handle_pressure(NOW - ago);
-            assert_eq!(pace.gaps(NOW), Gaps { poll, ..usual });
+            pace.handle_cores(CoreUse { others: CROWDING.start, idle: 0.0 });
+            (0..20).map(|it| NOW + turn * it).for_each(|at| pace.end_turn(at, at + turn, true));
+            let Gaps { turn, poll, flush_min, timetable, .. } = pace.gaps(NOW + turn * 20);
+            assert_eq!([turn, poll, flush_min, timetable.period].map(|it| it.as_micros()), micros);
         }
     }
 

@@ -84,6 +84,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
     pub fn begin_leaving(&mut self, now: Now) {
         self.engine.begin_leaving(now);
         self.stations.begin_leaving();
+        self.stations.end_timed_waits(self.engine.sessions());
     }
 
     /// Whether it has begun to leave.

@@ -148,7 +148,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
     }
 
     /// Whether the last turn's budgets left work undone.
-    fn is_behind(&self) -> bool {
+    pub(crate) fn is_behind(&self) -> bool {
         self.lines.is_behind() || self.stations.is_behind()
     }
 
@@ -163,12 +163,9 @@ impl<J: Journal, N: Network> Shard<J, N> {
                     self.lines.handle_ready(line, socket, is_ending);
                 }
                 Ready::Port(slot) => self.stations.handle_port_event(slot, *quiet_at),
-                Ready::Station(slot, news) => self.stations.handle_news(
-                    self.engine.sessions(),
-                    (now(), *quiet_at),
-                    slot,
-                    news,
-                ),
+                Ready::Station(slot, news) => {
+                    self.stations.handle_news(&mut self.engine, (now(), *quiet_at), slot, news)
+                }
                 Ready::PingAnswered => self.stations.handle_ping_answered(now()),
             }
         }

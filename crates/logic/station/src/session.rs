@@ -233,6 +233,11 @@ impl Session {
         self.has_written
     }
 
+    /// Whether its station has ids, and has ever sent a request without waiting for the last one's reply.
+    pub fn is_pipeline(&self) -> bool {
+        self.evidence.is_pipeline && !self.lacks_ids()
+    }
+
     /// Whether its station has sent a FIN or a reset.
     pub fn has_hung_up(&self) -> bool {
         self.input.hung_up

@@ -9,6 +9,7 @@ mod names;
 mod parcel;
 mod request;
 mod time;
+mod timetable;
 mod timing;
 
 pub use address::*;
@@ -17,4 +18,5 @@ pub use names::*;
 pub use parcel::*;
 pub use request::*;
 pub use time::*;
+pub use timetable::*;
 pub use timing::*;

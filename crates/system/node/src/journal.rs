@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use qgate_admin::Histogram;
@@ -40,10 +41,10 @@ impl MeteredLog {
     }
 
     /// Hands over the batch that the engine has closed. Writes may wait for others to join their flush.
-    pub(crate) fn flush(&mut self, urgency: Urgency, wait_max: Duration) {
+    pub(crate) fn flush(&mut self, urgency: Urgency, gap: Range<Duration>) {
         self.flushes.push_back(Flush { seen: OnceCell::new(), done: None, stalled: self.stalled });
         self.log.flush(match urgency {
-            Urgency::Writes(writes) => Demand { writes, wait_max },
+            Urgency::Writes(writes) => Demand { writes, wait_min: gap.start, wait_max: gap.end },
             Urgency::Cell => Demand::AT_ONCE,
         });
     }

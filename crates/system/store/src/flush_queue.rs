@@ -86,7 +86,7 @@ impl FlushQueue {
                 return Wake::Closed;
             }
             // Under load, this spares the wake-ups that would only set the timer.
-            let likely = state.last.map(|last| state.schedule.likely_due_at(last.wait_max));
+            let likely = state.last.map(|last| state.schedule.likely_due_at(last));
             let wakes_at =
                 likely.filter(|&at| at > now).into_iter().chain(due_at).fold(idle_at, Instant::min);
             state.wakes_at = Some(wakes_at);

@@ -31,16 +31,24 @@ pub(crate) struct Schedule {
 pub struct Demand {
     /// How many writes.
     pub writes: u32,
-    /// The flush is due this long after the last one began, however few they are.
+    /// The flush is due no sooner than this after the last one began, however many they are.
+    pub wait_min: Duration,
+    /// It's due this long after, however few they are.
     pub wait_max: Duration,
 }
 
 impl Demand {
     /// A flush that is to wait for nothing.
-    pub const AT_ONCE: Self = Self { writes: 0, wait_max: Duration::ZERO };
+    pub const AT_ONCE: Self =
+        Self { writes: 0, wait_min: Duration::ZERO, wait_max: Duration::ZERO };
 
     pub(crate) fn and(self, other: Self) -> Self {
-        Self { writes: self.writes + other.writes, wait_max: self.wait_max.min(other.wait_max) }
+        Self {
+            writes: self.writes + other.writes,
+            // The loops share their cores, so one that is full speaks for all.
+            wait_min: self.wait_min.max(other.wait_min),
+            wait_max: self.wait_max.min(other.wait_max),
+        }
     }
 }
 
@@ -49,14 +57,15 @@ impl Schedule {
         Self { began: now, flush_time: Duration::ZERO, recent_writes: 0.0, wanted: 1 }
     }
 
-    pub(crate) fn due_at(&self, Demand { writes, wait_max }: Demand) -> Instant {
-        self.began + if writes < self.wanted { wait_max } else { self.gap_min().min(wait_max) }
+    pub(crate) fn due_at(&self, Demand { writes, wait_min, wait_max }: Demand) -> Instant {
+        let least = self.gap_min().max(wait_min).min(wait_max);
+        self.began + if writes < self.wanted { wait_max } else { least }
     }
 
-    /// When a flush with this `wait_max` will probably be due, unless enough writes come sooner.
-    pub(crate) fn likely_due_at(&self, wait_max: Duration) -> Instant {
+    /// When a flush like the `last` will probably be due, unless enough writes come sooner.
+    pub(crate) fn likely_due_at(&self, last: Demand) -> Instant {
         let writes = self.recent_writes * self.gap_min().div_duration_f32(RATE_SPAN);
-        self.due_at(Demand { writes: (writes as u32).max(1), wait_max })
+        self.due_at(Demand { writes: (writes as u32).max(1), ..last })
     }
 
     /// Notes a flush of `writes`.
@@ -81,6 +90,7 @@ mod tests {
 
     const FLUSH_TIME: Duration = Duration::from_micros(100);
     const WAIT_MAX: Duration = Duration::from_millis(3);
+    const PATIENT: Demand = Demand { wait_max: WAIT_MAX, ..Demand::AT_ONCE };
     const SECONDS: u32 = 10;
 
     /// The flushes a second, and the median and longest wait in microseconds, of writes at random times.
@@ -96,7 +106,7 @@ mod tests {
         }));
         let (mut rest, mut flushes, mut waits) = (&arrivals[..], 0, Vec::new());
         while !rest.is_empty() {
-            let due = |writes| schedule.due_at(Demand { writes, wait_max: WAIT_MAX });
+            let due = |writes| schedule.due_at(Demand { writes, ..PATIENT });
             let starts = (1..=WRITES_MAX).zip(rest).map(|(writes, &at)| due(writes).max(at));
             let began = starts.min().unwrap().max(now);
             now = began + FLUSH_TIME;
@@ -124,14 +134,21 @@ mod tests {
     }
 
     #[test]
+    fn a_full_loop_keeps_flushes_apart_unless_something_cannot_wait() {
+        let (now, wait_min) = (Instant::now(), Duration::from_millis(2));
+        let full = Demand { writes: 100, wait_min, ..PATIENT };
+        let due = [PATIENT, Demand::AT_ONCE].map(|it| Schedule::new(now).due_at(full.and(it)));
+        assert_eq!(due, [now + wait_min, now]);
+    }
+
+    #[test]
     fn flushes_take_at_most_half_of_the_disks_time_unless_it_is_slow() {
         let now = Instant::now();
         let gaps = [100, 300, 450, 5000].map(|us| {
             let mut schedule = Schedule::new(now);
             (0..500).for_each(|_| schedule.handle_flush(now, Duration::from_micros(us), 100));
             assert_eq!(schedule.due_at(Demand::AT_ONCE), now);
-            ((schedule.due_at(Demand { writes: 100, wait_max: WAIT_MAX }) - now).as_micros() + 5)
-                / 10
+            ((schedule.due_at(Demand { writes: 100, ..PATIENT }) - now).as_micros() + 5) / 10
         });
         assert_eq!(gaps, [20, 60, 90, 200]);
     }

@@ -10,6 +10,7 @@ mod operator;
 mod passages;
 mod peers;
 mod stations;
+mod timetable;
 mod upgrades;
 
 use std::collections::BTreeMap;

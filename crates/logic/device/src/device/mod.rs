@@ -146,9 +146,19 @@ impl Device {
         read: (u8, &[u8]),
         asker: Asker,
     ) -> Option<Asker> {
+        self.push_poll_until(clock, node.polls_leave_at(clock.now), read, asker)
+    }
+
+    /// The same, for a poll that may gather company `until` then.
+    pub fn push_poll_until(
+        &mut self,
+        clock: Clock,
+        until: Instant,
+        read: (u8, &[u8]),
+        asker: Asker,
+    ) -> Option<Asker> {
         let expires = clock.now + self.config.timeout;
         let refused = self.queue.push_poll(read, asker, expires, self.work.read(clock));
-        let until = node.polls_leave_at(clock.now);
         self.queue.gather_polls(clock.now, until, self.config.max_in_flight);
         refused
     }

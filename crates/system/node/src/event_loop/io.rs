@@ -1,6 +1,7 @@
 //! The node's side of [`Io`].
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Event, Instant, Now, Urgency};
@@ -79,8 +80,8 @@ impl Io<MeteredLog> for System {
         self.addresses.report(engine);
     }
 
-    fn flush(&mut self, journal: &mut MeteredLog, urgency: Urgency, wait_max: Duration) {
-        journal.flush(urgency, wait_max);
+    fn flush(&mut self, journal: &mut MeteredLog, urgency: Urgency, gap: Range<Duration>) {
+        journal.flush(urgency, gap);
     }
 
     fn read_peers(&mut self, engine: &mut Engine) -> (bool, Progress) {

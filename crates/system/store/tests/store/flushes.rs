@@ -7,7 +7,7 @@ use qgate_store::{Demand, Notice, Options, Store};
 use crate::rig::{Machine, Node, assert_holds, chain};
 
 /// No write waits for this batch, so only another's flush will take it.
-const PATIENT: Demand = Demand { writes: 0, wait_max: Duration::from_secs(3600) };
+const PATIENT: Demand = Demand { wait_max: Duration::from_secs(3600), ..Demand::AT_ONCE };
 
 #[test]
 fn one_flush_takes_the_waiting_batches_of_all_loops() {

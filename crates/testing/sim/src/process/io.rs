@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Event, Instant, Now, Urgency};
@@ -89,7 +90,7 @@ impl Io<Journal> for System<'_> {
         while self.take(engine, Source::Addresses) == Progress::More {}
     }
 
-    fn flush(&mut self, journal: &mut Journal, urgency: Urgency, _: Duration) {
+    fn flush(&mut self, journal: &mut Journal, urgency: Urgency, _: Range<Duration>) {
         let batch = std::mem::take(&mut journal.batch);
         self.host.flushes.push(self.env, self.caller.process, &batch, urgency);
     }

@@ -34,6 +34,7 @@ mod spreading;
 mod stalls;
 mod stations;
 mod takeovers;
+mod timetable;
 mod unread;
 mod upgrades;
 

@@ -76,12 +76,13 @@ impl Egress {
         {
             return self.reply_to_poll(host, asker, PollEnd::Lost, &[]);
         }
-        if let Some(refused) = self.controllers[slot].push_poll(
-            host.clock(),
-            &host.timing,
-            (unit, pdu.as_ref()),
-            asker,
-        ) {
+        let until = match (host.instant(), host.timetable) {
+            (now, it) if it.is_in_force() => now + it.wait_for_sending(now, self.cell.id),
+            (now, _) => host.timing.polls_leave_at(now),
+        };
+        if let Some(refused) =
+            self.controllers[slot].push_poll_until(host.clock(), until, (unit, pdu.as_ref()), asker)
+        {
             self.reply_to_poll(host, refused, PollEnd::Lost, &[]);
         }
     }
