@@ -74,7 +74,7 @@ impl Loop for Fake {
 
 impl Remote {
     fn give(&self, order: Order) -> ThreadId {
-        self.orders.send(order).ok().expect("the loop runs");
+        assert!(self.orders.send(order).is_ok(), "the loop runs");
         self.handle.wake();
         self.replies.recv_timeout(PATIENCE).expect("the loop has woken")
     }
