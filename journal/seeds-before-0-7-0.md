@@ -32,7 +32,7 @@ The numbers of 14 of the 28 were lost. They had failed `FlushedFirst`, `RightRep
 | `--lossy` 932115049 and 932123347, `--slow` 932022734 and 932109848, `--repeats` 932016071, at 998ec6ca | `Progress`, `OnlyRepeatsHeldBack` | The first fix for bug 2700 barred too much. | The product, as that bug says. One had 7,849 drops, where the bar remains, so after a flood the model's unprobed stations take new connections for their last writes. |
 | 910026555, 930003000, `--healthy` 930018598 and others | `RightReplies` | A poll waited behind a write, and its station reset the connection. | Excused without a fault too, if the station stopped reading before that poll's timeout. |
 | `--slow` 910000715, 930017224 and 931017904 | `RightReplies` | A poll timed out at a device that was busy throughout. | The checker counts the requests that ran meanwhile, and one scan for the end. |
-| `--slow` 910002203 and 931073044 | `StaysInService` | A write was `held` behind one that had expired unacknowledged, which is that reason's very definition. In the second, the acknowledgement had come 55 ms before, and we infer that the line had yet to look for it. | Excused for slow scans, until the earlier write is answered. |
+| `--slow` 910002203 and 931073044, and 933018682 at d01500b2 | `StaysInService`, `TrueOutcomes` | A write was `held` behind one that had expired unacknowledged, which is that reason's very definition. In the second, the acknowledgement had come 55 ms before, but only the write's end lifts such a hold. The new write would have waited two scans in that device. | Excused for slow scans, until the earlier write is answered. |
 | `--healthy` 931037137 | `StaysInService` | A healthy cell with a saturated controller handed its lead over, and 21 writes were `held`. | None. That is the open [bug 1392](bugs/1392-lead-moves-with-no-fault.md). |
 | `--slow` 930017303 and eight more | `Progress` | The run's last writes went one at a time, even to different controllers, so the test itself took up to 1 s of its 2.5. In the seed that was read, a hold took 0.9 s more, and the probes of two devices 0.5 s each. | The last writes go to all controllers at once. The limit is the same. This changes a seed's course. |
 

@@ -157,8 +157,8 @@ impl<'a> Evidence<'a> {
         })
     }
 
-    /// Whether a slow device had yet to answer a write that had expired unacknowledged. Its node
-    /// looks for so late an acknowledgement only now and then.
+    /// Whether a slow device had yet to answer a write that had expired unacknowledged. A later
+    /// acknowledgement doesn't end that hold.
     pub(super) fn follows_a_slow_write(&self, write: &Request) -> bool {
         let history = self.history;
         self.forwarded().any(|(_, other, got)| {

@@ -166,6 +166,7 @@ fn may_be_why(
             terms(0) > 1
                 || !history.faults.is_empty()
                 || evidence.follows_a_broadcast(request)
+                || evidence.follows_a_slow_write(request)
                 || earlier.any(|(_, it)| {
                     let is_recent = |(_, sent): (_, &Request)| {
                         request.arrived
