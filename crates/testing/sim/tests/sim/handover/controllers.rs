@@ -2,7 +2,7 @@
 
 use qgate_sim::{Fault, Moment, Parting, Settings, World, ms, us};
 
-use crate::{A, B, C, FOR_GOOD, deliveries, forwards, lost_writes, passes, plant};
+use crate::{A, B, C, FOR_GOOD, forwards, lost_writes, passes, plant};
 
 /// A cell whose first controller has been written to through C, with that controller's connection.
 fn cell(settings: Settings, seed: u64) -> (World, Option<usize>) {
@@ -42,15 +42,15 @@ fn one_with_a_write_on_its_way_is_ended_by_a_handshake() {
     for (fault, seed) in [Fault::StallPath(A), Fault::CutController(A, 0)].into_iter().zip(0..) {
         for delay in 0..30 {
             let (mut world, connection) = cell(Settings::default(), seed);
-            world.inject(Fault::Shutdown(A), FOR_GOOD);
+            (0..20).for_each(|_| assert!(forwards(&mut world, C)));
             world.inject(fault, ms(400));
-            world.run_for(us(100 * delay));
-            let write = world.write(C, 0).unwrap();
+            world.write(C, 0).unwrap();
+            world.run_for(us(1_500 + 100 * delay));
+            world.inject(Fault::Shutdown(A), FOR_GOOD);
             world.run_for(ms(300));
             assert!(forwards(&mut world, C));
-            let is_kept = world.shared_connection(0) == connection;
-            let history = passes(world);
-            assert!(!is_kept || deliveries(&history, write) == 1, "{fault:?} after {delay}");
+            assert_ne!(world.shared_connection(0), connection, "{fault:?} after {delay}");
+            passes(world);
         }
     }
 }
@@ -95,11 +95,12 @@ fn so_does_a_node_that_may_not_repair_sockets() {
 /// A drive must stop with the plant, and not only once its keepalives have found out.
 #[test]
 fn one_that_nobody_adopts_is_reset() {
-    for delay in 0..40 {
+    let stops: [fn(usize) -> Fault; 2] = [Fault::Shutdown, |it| Fault::Kill(it, Moment::Now)];
+    for (stop, delay) in stops.into_iter().flat_map(|it| [it; 30].into_iter().zip(0..)) {
         let (mut world, _) = cell(Settings::default(), delay);
         world.inject(Fault::Shutdown(A), FOR_GOOD);
         world.run_for(us(100 * delay));
-        [B, C].into_iter().for_each(|node| world.inject(Fault::Shutdown(node), FOR_GOOD));
+        [B, C].into_iter().for_each(|node| world.inject(stop(node), FOR_GOOD));
         world.run_for(ms(700));
         assert_eq!(world.shared_connection(0), None, "after {delay}");
     }
