@@ -73,6 +73,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 | Failure::Outdated { .. }
                 | Failure::Halted { .. }
                 | Failure::Mended { .. }
+                | Failure::PrunedLeftover { .. }
                 | Failure::SetAside { .. }),
             ) => {
                 eprintln!("error: {error}");

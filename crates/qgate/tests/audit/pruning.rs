@@ -130,15 +130,25 @@ fn a_node_that_still_has_pruned_records_does_not_archive_them_again() {
     site.qgate("verify plant b --archive archive").expect(0, "PRUNED");
 }
 
+/// Bug 1389.
 #[test]
-// Open bug 1389.
-#[should_panic(expected = "it keeps pruned records")]
 fn a_node_that_was_down_while_a_segment_filled_and_was_pruned_gives_up_its_part() {
     let (site, _) = pruned();
     let early = &chain()[..SEGMENT - 5000];
     site.fill("c", early, &site.sign(&["a", "b"], early));
-    site.qgate("archive plant c --to archive --keep-days 0");
+    // Until it has caught up, this may be a chain that has begun afresh.
+    site.qgate("archive plant c --to archive --keep-days 0").expect(2, "doesn't reach");
+    assert!(has_first_segments_files(&site, "c/history/paint"));
+
+    // Its peers have offloaded the first two segments, so a catch-up copies only the rest.
+    for file in fs::read_dir(site.path("a/history/paint")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), site.path("c/history/paint").join(file.file_name())).unwrap();
+    }
+    let first_run = site.qgate("archive plant c --to archive --keep-days 0");
+    site.qgate("archive plant c --to archive --keep-days 0").expect(0, "");
     assert!(!has_first_segments_files(&site, "c/history/paint"), "it keeps pruned records");
+    first_run.expect(1, "which the archive has pruned");
+    assert!(site.path("c/history/paint/damaged/0000000000000000.seg.1").exists());
 }
 
 #[test]

@@ -128,6 +128,10 @@ pub enum Failure {
     )]
     SetAside { place: String, first: u64 },
     #[error(
+        "{place} still had records from {first} on, which the archive has pruned; no hash shows that they are of the cell's chain, so they are now in its folder `damaged`; delete them there unless they are evidence, and run this again"
+    )]
+    PrunedLeftover { place: String, first: u64 },
+    #[error(
         "{place} was damaged at {damage}, and now has the archive's copy of that segment; the damaged one is in its folder `damaged`; check the disk, and run this again"
     )]
     Mended { place: String, damage: Damage },
@@ -429,6 +433,7 @@ impl<'a> Archiver<'a> {
         if release_before.is_some() && self.is_proven() {
             let release = |first| self.release(&chain, &folder, first);
             released = release_leftovers(&chain, &folder, &storage, &present, release)?;
+            set_aside_pruned(&folder, start.as_ref().map_or(0, |_| pruned_len), &chain)?;
         }
         let (mut kept, mut archived_len) = (None, chain.range().start);
         if let Some(start) = &start {
@@ -997,6 +1002,20 @@ fn release_leftovers(
         end = first;
     }
     Ok(released)
+}
+
+/// Moves the segments before `end` out of a history that has gone on without them, as that of a node
+/// does which was down while they were pruned. They may be the only copy of a chain that was given up.
+fn set_aside_pruned(folder: &Folder, end: u64, chain: &Chain) -> Result<(), Failure> {
+    let mut leftovers = segments_in(&folder.list()?.into_iter().collect());
+    leftovers.retain(|&first| first < end.min(chain.range().start));
+    for &first in &leftovers {
+        folder.keep_as_evidence(FileName::Segment(first))?;
+        folder.keep_as_evidence(FileName::Heads(first))?;
+        folder.release(first + SEGMENT_RECORDS)?;
+    }
+    let place = folder.to_string();
+    leftovers.first().map_or(Ok(()), |&first| Err(Failure::PrunedLeftover { place, first }))
 }
 
 /// Reads the archive's segment and its heads back, and recomputes every link. It must end in `head`,
