@@ -46,9 +46,11 @@ groups:
           summary: "The history of {{ $labels.cell }} is damaged on {{ $labels.node }}"
           action: Check the node's disk, and run qgate verify on the cell's three folders.
 
+      # A new leader says nothing of a controller until that has answered it, or has failed.
       - alert: QgateControllerDown
         expr: >
-          max by (cell, controller) (qgate_controller_up) == 0
+          (max by (cell, controller) (qgate_controller_up)
+          or min by (cell, controller) (last_over_time(qgate_controller_up[20s]))) == 0
           unless on (cell, controller) qgate_address_awaits_cable == 1
         for: 30s
         labels: { severity: critical }

@@ -194,10 +194,11 @@ fn of_address(m: &mut Scope<'_, '_>, status: &AddressStatus, is_first: bool) {
 const SETPOINT_RANGES_MAX: usize = 16;
 
 fn of_controller<'a>(m: &mut Scope<'_, 'a>, controller: &'a ControllerSnapshot) {
-    if controller.line != LineState::Idle {
-        let help = "Whether the controller is connected and takes writes, on a node that needs a connection.";
-        let fails = controller.hung || controller.gateway_fails;
-        m.flag("controller_up", help, controller.line == LineState::Up && !fails);
+    let is_up = controller.line == LineState::Up && !controller.hung && !controller.gateway_fails;
+    if controller.line != LineState::Idle && !(is_up && controller.is_untried) {
+        let help = "Whether the controller is connected and takes writes, on a node that needs a \
+                    connection. It is absent until the controller has answered that node, or has failed.";
+        m.flag("controller_up", help, is_up);
     }
     if controller.path != Path::Unknown {
         let help = "Whether the controller's machine answers this node's path checks.";

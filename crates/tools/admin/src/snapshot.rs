@@ -246,6 +246,8 @@ pub struct ControllerSnapshot {
     pub path: Path,
     /// Whether it has just answered a request of this node's.
     pub answering: bool,
+    /// Whether it has answered none since this node began to need a connection.
+    pub is_untried: bool,
     /// Whether requests have gone out for longer than its timeout, and none was answered.
     pub hung: bool,
     /// Whether it answered the latest writes with a gateway's word that the device is out of reach.

@@ -178,3 +178,13 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{ labels: "{}", value: 6 }]
+
+  - name: a change of leader doesn't restart the wait for a controller that is down
+    interval: 5s
+    input_series:
+      - { series: 'qgate_controller_up{node="a",cell="c",controller="oven"}', values: 0x9 stale }
+      - { series: 'qgate_controller_up{node="b",cell="c",controller="oven"}', values: _x13 0x3 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QgateControllerDown",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -34,6 +34,8 @@ pub struct Report {
     pub silent_for: Option<Duration>,
     /// How long ago the last answer came.
     pub answered_ago: Option<Duration>,
+    /// Whether none has come since this node began to need a connection.
+    pub is_untried: bool,
     /// How long attempts to make the write connection have been failing.
     pub failing_for: Option<Duration>,
     /// Whether the latest writes were all answered with a gateway's word that its device is gone.
@@ -224,6 +226,8 @@ pub(crate) struct Diagnostics {
     /// When the first request since the last answer was sent.
     pub(crate) silent_since: Option<Instant>,
     pub(crate) answered_at: Option<Instant>,
+    /// When this node last began or ceased to need a connection.
+    pub(crate) wanted_at: Instant,
     /// Whether a request has timed out since then.
     pub(crate) has_timed_out: bool,
     /// How many requests it has hung up on since then.
@@ -421,6 +425,7 @@ impl Diagnostics {
             diagnosis,
             silent_for,
             answered_ago,
+            is_untried: self.answered_at.is_none_or(|at| at < self.wanted_at),
             dead_unit_time: self.dead_unit_time,
             has_hung_up: self.hung_up_at.is_some_and(|at| now < at + SHOWN_FOR),
             is_only_slow: too_slow.is_some() && trouble.is_none(),

@@ -119,7 +119,7 @@ impl Connections {
             return;
         }
         (self.reached, self.is_released) = (None, false);
-        step.profile.health.silent_since = None;
+        (step.profile.health.silent_since, step.profile.health.wanted_at) = (None, step.now);
         if self.writes.connection.is_none() {
             self.writes.close(step);
             if is_wanted {

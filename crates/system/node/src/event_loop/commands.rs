@@ -203,6 +203,7 @@ impl System {
             },
             path: self.paths.to(settings),
             answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),
+            is_untried: report.is_untried,
             hung: report.diagnosis.is_some() && report.silent_for > Some(settings.timeout),
             is_slow: report.is_slow,
             answer_us: report.answer_time.as_micros() as u64,

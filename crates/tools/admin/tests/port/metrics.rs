@@ -33,6 +33,21 @@ fn a_removed_cell_has_metrics_of_its_history_and_none_of_its_service() {
     assert_eq!(lines, [damaged, r#"qgate_cell_halted{node="a",cell="gone"} 0"#]);
 }
 
+/// Bug 1381.
+#[test]
+fn a_controller_is_up_only_after_an_answer() {
+    let rig = Rig::start();
+    for (is_untried, hung, value) in [(false, false, "1"), (true, false, ""), (true, true, "0")] {
+        rig.edit(0, |node| {
+            let oven = &mut node.cells[0].controllers[0];
+            (oven.is_untried, oven.hung) = (is_untried, hung);
+        });
+        let series = r#"qgate_controller_up{node="a",cell="c1",controller="oven"} "#;
+        let (_, text) = rig.page("/metrics");
+        assert_eq!(text.lines().find_map(|it| it.strip_prefix(series)).unwrap_or(""), value);
+    }
+}
+
 #[test]
 fn a_gateway_with_two_ports_repeats_no_series() {
     let rig = Rig::start();

@@ -9,7 +9,7 @@ use qgate_config::MatchReplies;
 use qgate_device::LineState;
 
 use super::clock::{now, sleep};
-use super::device::Device;
+use super::device::{Device, Peer};
 use super::{Rig, TIMEOUT};
 use crate::requests::{PROBE, Received, answer_to};
 use crate::rig::{AMPLE, Fate, MS};
@@ -506,9 +506,8 @@ fn nor_does_it_count_as_up_on_a_follower_that_has_only_connected() {
     assert_eq!(rig.report().state, qgate_device::LineState::Idle);
 }
 
+/// Bug 1381.
 #[test]
-// Open bug 1381.
-#[should_panic(expected = "it counts as up without an answer")]
 fn a_new_leader_does_not_count_a_device_that_will_hang_up_as_up() {
     let device = Device::on_connection(async |mut peer| {
         drop(peer.request().await);
@@ -517,7 +516,18 @@ fn a_new_leader_does_not_count_a_device_that_will_hang_up_as_up() {
     let mut rig = Rig::new(device.address, |_| {});
     rig.queue_poll(1, 1);
     rig.run_for(TIMEOUT / 4);
-    let report = rig.report();
-    let is_up = report.state == qgate_device::LineState::Up && report.diagnosis.is_none();
-    assert!(!is_up, "it counts as up without an answer");
+    assert!(rig.report().is_untried, "it counts as up without an answer");
+
+    let device = Device::on_connection(Peer::behave);
+    let mut rig = Rig::new(device.address, |_| {});
+    for _ in 0..2 {
+        assert_eq!((rig.read(1), rig.report().is_untried), (Fate::Answered, false));
+        for is_wanted in [false, true] {
+            rig.run_for(MS);
+            rig.queue.wanted = is_wanted;
+            rig.drive();
+        }
+        rig.run_for(MS);
+        assert!(rig.report().is_untried, "an answer under an earlier lead counts");
+    }
 }
