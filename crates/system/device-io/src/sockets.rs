@@ -44,6 +44,7 @@ pub struct TcpSockets {
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
     pub(crate) resolver: Resolver,
     timeout: Duration,
+    has_ids: bool,
     /// By their ids.
     open: Vec<Option<Open>>,
     /// The interface to leave by, whatever the routes say.
@@ -73,8 +74,16 @@ struct Open {
     is_shared: bool,
     is_established: bool,
     is_silenced: bool,
-    /// Nothing but a reset would stop its writes, and it has yet to carry one.
+    /// Nothing but a reset would stop a late request, and it has yet to carry one that matters.
     is_unguarded: bool,
+}
+
+impl Open {
+    fn guard_by_reset(&mut self) {
+        if std::mem::take(&mut self.is_unguarded) {
+            reset_on_close(&self.stream).expect(HAS_OPTION);
+        }
+    }
 }
 
 /// The way to a controller.
@@ -94,12 +103,13 @@ impl TcpSockets {
         token_of: impl Fn(SocketId) -> Token + Send + 'static,
     ) -> Self {
         let (token_of, resolver) = (Box::new(token_of), Resolver::new(fence));
-        let (timeout, open) = Default::default();
+        let (timeout, has_ids, open) = Default::default();
         Self {
             registry,
             token_of,
             resolver,
             timeout,
+            has_ids,
             open,
             interface: None,
             ways: Ways::default(),
@@ -298,7 +308,7 @@ impl Sockets for TcpSockets {
 
     fn configure(&mut self, settings: &Controller) {
         self.resolver.set_address(&settings.address);
-        self.timeout = settings.timeout;
+        (self.timeout, self.has_ids) = (settings.timeout, settings.has_ids());
     }
 
     fn set_timeout(&mut self, timeout: Duration) {
@@ -357,6 +367,10 @@ impl Sockets for TcpSockets {
     }
 
     fn send(&mut self, now: Instant, id: SocketId, bytes: &[u8]) -> io::Result<usize> {
+        // Without ids, the reply to a read that left late could pass for a successor's.
+        if !self.has_ids {
+            self.get_mut(id).guard_by_reset();
+        }
         let Open { stream, departure, traffic, .. } = self.get_mut(id);
         let len = stream.write(bytes)?;
         traffic.sent += len as u64;
@@ -374,9 +388,7 @@ impl Sockets for TcpSockets {
         let info = sys::tcp_info(&open.stream);
         open.busy_before = sys::busy_time(&info);
         open.departure.prepare(&info);
-        if std::mem::take(&mut open.is_unguarded) {
-            reset_on_close(&open.stream).expect(HAS_OPTION);
-        }
+        open.guard_by_reset();
     }
 
     fn time_to_acknowledge(&self, id: SocketId) -> Option<Range<Duration>> {

@@ -166,6 +166,15 @@ impl Client {
     }
 }
 
+impl Drop for Client {
+    /// Closes its connections as a node would.
+    fn drop(&mut self) {
+        let (chain, output) = (Summary::default(), &mut DeviceOutput::default());
+        let (cell, sockets) = (&CellState::without_cell(now(), &chain), &mut self.sockets);
+        self.device.close_line(Drive { cell, sockets, before_sending: &mut |_| {}, output });
+    }
+}
+
 fn now() -> Instant {
     Instant(now_ns())
 }

@@ -22,7 +22,7 @@ pub(super) fn judge(
     device: &Controller,
     deadline: Duration,
 ) -> Finding {
-    let Survey { busy, connections } = survey;
+    let Survey { busy, connections, is_single_use } = survey;
     let set = device.max_connections;
     let has_own_connection = set > Some(1)
         && allows_further_connections(device)
@@ -55,6 +55,10 @@ pub(super) fn judge(
         Some(Connections::AtLeast(count)) => format!(", and it takes {count} connections or more"),
         Some(Connections::Exactly(count)) => format!(", and its limit is {count} at a time"),
     };
+    if is_single_use {
+        detail += ", and it serves only one request on each connection";
+        settings.push("reuse_connections = false".into());
+    }
     if is_slow {
         detail += "; a write behind other requests may be dropped";
     }
@@ -142,7 +146,7 @@ mod tests {
             (Some(Connections::Exactly(1)), "set max_connections = 1 and deadline_ms = 400"),
             (None, "set deadline_ms = 400"),
         ] {
-            let survey = Survey { busy: 80 * MS, connections };
+            let survey = Survey { busy: 80 * MS, connections, ..Survey::default() };
             let before = judge("oven", "", survey, &Controller::default(), DEADLINE);
             assert!(before.verdict == Verdict::Fail && before.detail.contains(advice), "{before}");
             let (device, deadline) = following(&before);
@@ -155,7 +159,7 @@ mod tests {
     fn further_connections_are_enough_only_if_a_write_can_wait_out_another() {
         let device = Controller { max_connections: Some(4), ..Controller::default() };
         let verdicts = [30, 80].map(|ms| {
-            let survey = Survey { busy: ms * MS, connections: None };
+            let survey = Survey { busy: ms * MS, ..Survey::default() };
             judge("oven", "", survey, &device, DEADLINE).verdict
         });
         assert_eq!(verdicts, [Verdict::Pass, Verdict::Warn]);
@@ -163,7 +167,7 @@ mod tests {
 
     #[test]
     fn more_connections_than_the_device_takes_are_warned_of() {
-        let survey = Survey { busy: Duration::ZERO, connections: Some(Connections::Exactly(3)) };
+        let survey = Survey { connections: Some(Connections::Exactly(3)), ..Survey::default() };
         let device = Controller { max_connections: Some(8), ..Controller::default() };
         let finding = judge("oven", "", survey, &device, DEADLINE);
         assert!(finding.verdict == Verdict::Warn && finding.detail.contains("max_connections = 3"));

@@ -89,7 +89,7 @@ fn judge_speed(
 ) -> Option<Finding> {
     let busy = read_time.min(Duration::from_micros(leader.answer_us) + device.gap);
     let found =
-        judge(subject, " from its leader", Survey { busy, connections: None }, device, deadline);
+        judge(subject, " from its leader", Survey { busy, ..Survey::default() }, device, deadline);
     // It needn't fail, since the leader may have given the writes a connection of their own.
     (found.verdict != Verdict::Pass).then_some(Finding { verdict: Verdict::Warn, ..found })
 }

@@ -12,16 +12,20 @@ use super::clients::Clients;
 const READS: usize = 4;
 /// A device that serves in turn is slow in every round, and a stall of this machine only in some.
 const ROUNDS: usize = 5;
+/// A station may evict one connection, or one read be lost.
+const TRIALS: usize = 3;
 /// No more connections are tried. It's enough for the writes and eleven screens.
 const CONNECTIONS_MAX: usize = 12;
 /// Differences below this are put down to this machine.
 const NOISE: Duration = Duration::from_millis(5);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Survey {
     /// How long a read keeps one connection busy.
     pub(super) busy: Duration,
     pub(super) connections: Option<Connections>,
+    /// It serves one request on each connection, and the plant file doesn't say so.
+    pub(super) is_single_use: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +52,20 @@ pub(super) fn survey(settings: &Controller, way: Way) -> io::Result<Survey> {
     let mut clients = Clients::new(settings.clone(), interface)?;
     clients.add()?;
     let mut times = vec![clients.read(0..1)?];
-    // A device that closes after each answer costs a line one read before the line adapts.
-    let mut later: Vec<_> = (0..READS).map(|_| clients.read(0..1)).collect();
+    let mut later = vec![clients.read(0..1)];
+    let may_be_reused = settings.reuse_connections && settings.protocol != Protocol::Udp;
+    if may_be_reused && way != Way::ThroughGate && !(later[0].is_ok() && clients.are_undisturbed())
+    {
+        drop(clients);
+        if (0..TRIALS).all(|_| serves_only_one(settings, interface).unwrap_or(false)) {
+            let found = survey(&Controller { reuse_connections: false, ..settings.clone() }, way)?;
+            return Ok(Survey { is_single_use: true, ..found });
+        }
+        clients = Clients::new(settings.clone(), interface)?;
+        clients.add()?;
+    }
+    later.extend((1..READS).map(|_| clients.read(0..1)));
+    // One read may be lost.
     later.remove(later.iter().position(Result::is_err).unwrap_or_default()).ok();
     for time in later {
         times.push(time?);
@@ -65,7 +81,20 @@ pub(super) fn survey(settings: &Controller, way: Way) -> io::Result<Survey> {
     let connections = may_crowd.then(|| count_connections(&mut clients, usual));
     // Through the gate, the quickest has waited least behind other stations.
     let busy = if way == Way::ThroughGate { quickest } else { usual };
-    Ok(Survey { busy: busy + settings.gap, connections })
+    Ok(Survey { busy: busy + settings.gap, connections, is_single_use: false })
+}
+
+/// Whether a new connection has its first read answered, and not its second.
+fn serves_only_one(settings: &Controller, interface: Option<NonZeroU32>) -> io::Result<bool> {
+    let mut clients = Clients::new(settings.clone(), interface)?;
+    clients.add()?;
+    clients.read(0..1)?;
+    let is_answered = clients.read(0..1).is_ok();
+    // A device that ignores a read which comes too soon answers this one.
+    if !is_answered && clients.are_undisturbed() {
+        return Ok(clients.read(0..1).is_err());
+    }
+    Ok(!clients.are_undisturbed())
 }
 
 fn count_connections(clients: &mut Clients, alone: Duration) -> Connections {
@@ -152,6 +181,26 @@ mod tests {
         for crowded in [Crowded::Closes, Crowded::Ignores, Crowded::Evicts] {
             let found = survey_of(crowded, None).connections;
             assert_eq!(found, Some(Connections::Exactly(3)), "{crowded:?}");
+        }
+    }
+
+    #[test]
+    fn a_device_that_serves_one_request_a_connection_is_found_whether_or_not_it_closes() {
+        for closes in [true, false] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().into();
+            let serve = move |mut stream: TcpStream| {
+                let mut request = [0; 12];
+                stream.read_exact(&mut request)?;
+                stream.write_all(&[request[0], request[1], 0, 0, 0, 5, 1, 3, 2, 0, 0])?;
+                if closes { Ok(0) } else { stream.read_to_end(&mut Vec::new()) }
+            };
+            thread::spawn(move || {
+                listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || serve(it))));
+            });
+            let timeout = Duration::from_secs(2);
+            let settings = Controller { address, timeout, ..Controller::default() };
+            assert!(survey(&settings, Way::Direct).unwrap().is_single_use, "{closes}");
         }
     }
 

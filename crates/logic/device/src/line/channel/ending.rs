@@ -177,7 +177,9 @@ fn explain_close(step: &mut Step<'_>, connection: &DeviceConnection, how: Troubl
             step.profile.has_evicted = true;
             return Ending::Spent;
         }
-        Some(at) if now < at + REACTION_MAX => Trouble::SingleUse,
+        Some(at) if now < at + REACTION_MAX || connection.lacks_second_answer() => {
+            Trouble::SingleUse
+        }
         _ if connection.is_idle() && idle >= connection.probation => {
             // `idle_close_ms` closes nothing while polls go on.
             if step.profile.has_readers && connection.stream.socket == SocketId::WRITES {

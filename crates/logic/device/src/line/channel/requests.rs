@@ -147,6 +147,9 @@ fn own_read(step: &mut Step<'_>, connection: &mut DeviceConnection) -> Option<Jo
         return probe_for_debts(step).or_else(|| connection.take_repeat());
     }
     let may_witness = !step.queue().has_writes() && may_probe(step);
+    if may_witness && let Some(read) = connection.take_second_request(step.now) {
+        return Some(read);
+    }
     if may_witness
         && connection.stream.socket == SocketId::WRITES
         && let Some((unit, pdu)) = step.profile.units.take_retry(step.now)

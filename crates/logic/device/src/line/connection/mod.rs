@@ -6,6 +6,7 @@
 //! | `replies` | What comes back, and what an answer shows |
 //! | `by_id`, `by_order` | Whose reply it is |
 //! | `shifts` | Whether the device may have left part of a request unread |
+//! | `second_request` | Whether the device serves one at all |
 //! | `arrival` | By when a write has arrived |
 //! | `timers`, `overdue`, `timeouts` | When something should have come, and what to do without an acknowledgement or an answer |
 //! | `unanswered` | Whether the device never answered a write that has timed out |
@@ -24,6 +25,7 @@ mod inquiry;
 mod lost_answers;
 mod overdue;
 mod replies;
+mod second_request;
 mod shifts;
 mod timeouts;
 mod timers;
@@ -43,6 +45,7 @@ use self::inquiry::Inquiry;
 pub(crate) use self::inquiry::Trail;
 use self::lost_answers::{HELD_BACK_MAX, Repeats};
 use self::overdue::Overdue;
+use self::second_request::SecondRequest;
 pub(crate) use self::shifts::Shift;
 use self::unanswered::Unanswered;
 use crate::barriers::Barrier;
@@ -112,6 +115,7 @@ pub(crate) struct DeviceConnection {
     /// There is one while a request is overdue, and the device's segments are overheard.
     inquiry: Option<Box<Inquiry>>,
     repeats: Repeats,
+    second_request: SecondRequest,
 }
 
 impl DeviceConnection {
@@ -155,6 +159,7 @@ impl DeviceConnection {
             can_interject: step.sockets.can_interject(socket),
             inquiry: None,
             repeats: Repeats::default(),
+            second_request: SecondRequest::default(),
         }
     }
 

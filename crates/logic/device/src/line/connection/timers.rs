@@ -19,7 +19,7 @@ const BEFORE_RETRANSMIT: Duration = ACK_DELAY_USUAL.saturating_mul(3);
 impl DeviceConnection {
     /// When the connection next needs attention, given that it has had some at `now`.
     pub(crate) fn wake_at(&self, now: Instant, profile: &Profile) -> Instant {
-        let coming = [self.ready_at(profile), profile.units.retry_at()];
+        let coming = [self.ready_at(profile), profile.units.retry_at(), self.second_request_at()];
         let ready_at = coming.into_iter().filter(|&at| at > now).min().unwrap_or(Instant::NEVER);
         match self.is_idle() {
             true => ready_at.min(self.tend_at),
@@ -61,6 +61,9 @@ impl DeviceConnection {
             }
             self.check_acknowledgements(step)?;
             while self.flights.front().is_some_and(is_timed_out) {
+                if self.lacks_second_answer() {
+                    return Err(Trouble::SingleUse);
+                }
                 self.time_out_oldest(step)?;
             }
         }

@@ -18,11 +18,17 @@ pub(crate) struct Reuse {
     trial_at: Instant,
     /// How many connections in a row have timed out on their second request.
     stopped: u32,
+    has_served_two: bool,
 }
 
 impl Reuse {
     pub(super) fn is_doubted(&self) -> bool {
         self.failures > 0
+    }
+
+    /// Whether nothing has shown it either way.
+    pub(crate) fn is_untried(&self) -> bool {
+        !self.has_served_two && !self.is_doubted()
     }
 
     /// Whether it has happened often enough to tell the operator.
@@ -44,7 +50,7 @@ impl Reuse {
     }
 
     pub(crate) fn note_second_answer(&mut self) {
-        (self.failures, self.stopped) = (0, 0);
+        (self.failures, self.stopped, self.has_served_two) = (0, 0, true);
     }
 
     /// Notes that a request which had timed out was read after all.

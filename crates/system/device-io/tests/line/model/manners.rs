@@ -108,3 +108,30 @@ fn a_write_does_not_wait_out_the_pause_of_an_idle_line() {
     let write = rig.queue_write(1, 45 * MS);
     assert_eq!(rig.fate(&write), Fate::Answered);
 }
+
+#[test]
+fn a_read_and_not_the_first_write_shows_that_a_connection_serves_one_request() {
+    for closes_on_the_next in [false, true] {
+        let device = Device::on_connection(async move |mut peer| {
+            peer.request().await.inspect(|request| peer.answer(request));
+            while peer.request().await.is_some() && !closes_on_the_next {}
+        });
+        let mut rig = Rig::new(device.address, |_| {});
+        assert_eq!(rig.read(1), Fate::Answered);
+        rig.run_for(2000 * MS);
+        let write = rig.queue_write(1, 45 * MS);
+        assert_eq!(rig.fate(&write), Fate::Answered, "{closes_on_the_next}");
+        assert!((0..30).all(|_| rig.write(1) == Fate::Answered));
+    }
+}
+
+#[test]
+fn a_sound_device_gets_that_read_only_once() {
+    let (device, _) = counting_resets();
+    let mut rig = Rig::new(device.address, |it| it.idle_close = 2000 * MS);
+    for _ in 0..3 {
+        assert_eq!(rig.read(1), Fate::Answered);
+        rig.run_for(5000 * MS);
+    }
+    assert_eq!(device.log.all().len(), 4);
+}
