@@ -61,3 +61,17 @@ uIP answers only a segment that has a byte, a SYN or a FIN.
 | No keepalives for a device without TCP options | A guess. lwIP answers them, and its restart would then cost the next write. |
 | Learn it from a connection that times out | That costs one reset, and a cut looks the same. |
 | **Repeat an unanswered keepalive with a byte** | Chosen. The line looks at an idle connection until the device has answered an empty one, and then never again. |
+
+## Learning with reads
+A device that serves one request on a connection showed that by losing the second. After a single poll, that was the first write.
+
+| option | verdict |
+| --- | --- |
+| Two probes on each leader's first connection | They would delay the first write after a failover by two scans, and a device that ignores the probe would hold it for a timeout. |
+| A probe ahead of the second request | A device that lacks register 0 would pass for such a device, and lose a drive's connection for it. |
+| **Repeat the first poll if nothing follows it in a second** | Chosen. That read is known to be answered, and no write has used the connection. |
+
+A write that comes sooner, or follows another write, can still be the lost one. So `doctor` now finds such a device with three pairs of reads, and names `reuse_connections = false`.
+
+## Real lwIP
+Writers that left ended the shared connection 60 times, through a planned stop and a kill. With one slot and with four, all 60 writes were confirmed. The device got 2 resets and 1, against 62 before.
