@@ -36,6 +36,26 @@ The prototype broadcast each copy, and dated it by its arrival at the heir, less
 
 A filter has no timer, so it can't wait to see whether the loop wakes. An idle loop's requests are therefore nearly all copied for nothing. Copying only after the loop's 5 ms of sleep would miss about one write in seven of a station that writes every 40 ms, by arithmetic.
 
+## A flood lost writes to the filter
+
+A write that may have waited in its station for a withheld acknowledgement counts from then. In a full hall's flood on ten cores, which the nodes, the stations and the controllers shared, `"reset"` lost no write and `"keep"` lost 1 to 9%.
+I suspected the copies, but a profile gave them under 1% of the time. Two switches found the cause, in one run each of 66,455 writes:
+
+| the node | writes lost |
+| --- | --- |
+| as built | 5,707 |
+| sends no acknowledgement of its own | 4,568 |
+| never hears of a withheld one | 209 |
+| both | 19 |
+
+In a pipeline, nearly each reply's acknowledgement is lowered. Any turn over 5 ms then put the connection in doubt, and its probes made the next turn slower. Yet those stations held nothing back.
+
+A TCP holds bytes back only by Nagle's rule or for its window. So it doesn't while it has fewer segments under way than it has had since its last loss. The filters now count both, and report a time only when the station has reached its own record. A station with Nagle's rule always has.
+
+- **Counting segments since the last whole acknowledgement failed.** In a busy pipeline there is hardly one, so the count only grew, and 1,943 and 6,353 writes were lost.
+- **The last 16 segments' ends, against the last acknowledgement that left, work.** Three runs lost 8, 135 and 650, against 65, 2,458 and 2,796 without it in the minutes before.
+- **Linux repeats its last segment after about 2 ms without an acknowledgement.** That wipes the record. I considered sparing such repeats, but the filter also drops the answer that would tell the station that nothing was lost, so its window may really shrink.
+
 ## What Linux does, as the tests showed
 
 - A station may delay its acknowledgement of a reminder that brings new bytes. It answers a second one at once.

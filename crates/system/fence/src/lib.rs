@@ -26,6 +26,6 @@ mod tunnel;
 pub use clock::{now_ns, slew_max};
 pub use error::Error;
 pub use filter::{Installed, installed, remove};
-pub use guard::{AFTERLIFE, Copied, Guard, Guards, Peers, Pulse};
+pub use guard::{AFTERLIFE, Copied, Guard, Guards, Peers, Pulse, Withheld};
 pub use keeper::{Cover, Fence, Mode, Policy, Route};
 pub use mark::{HORIZON, Mark};

@@ -61,6 +61,20 @@ pub struct Guard {
     is_abandoned: bool,
 }
 
+/// What a station has missed because of the filter.
+///
+/// Its TCP may keep requests back until it has an acknowledgement, by Nagle's rule or for its
+/// congestion window. It doesn't while it has fewer segments under way than it has had before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Withheld {
+    /// Nothing that the next reply won't bring it in time.
+    Nothing,
+    /// A bare acknowledgement, which keeps nothing back.
+    Harmlessly,
+    /// One that may have kept requests back from this time on, as [`now_ns`](crate::now_ns) counts.
+    Since(u64),
+}
+
 impl Guards {
     /// Loads the filter, which goes on an interface once a guarded connection uses that.
     ///
@@ -132,19 +146,26 @@ impl Pulse {
 impl Guard {
     /// Lets the connection acknowledge the bytes before `end`, without a system call.
     ///
-    /// If an acknowledgement has been withheld since the last call, it gives a time no later than the
-    /// first, as [`now_ns`](crate::now_ns) counts. The kernel takes that one for sent.
-    pub fn allow(&self, end: u32) -> Option<u64> {
+    /// It says what has been withheld since the last call. The kernel takes that for sent.
+    pub fn allow(&self, end: u32) -> Withheld {
         let entry = self.entry();
         entry.allowed.store(end, Ordering::SeqCst);
         if entry.seen.load(Ordering::Relaxed) == end {
             entry.tells_repeats.store(1, Ordering::Relaxed);
         }
-        self.is_withholding()
-            .then(|| from_filter_clock(entry.withheld_at.swap(0, Ordering::SeqCst)))
+        if !self.is_withholding() {
+            return Withheld::Nothing;
+        }
+        let may_be_held = entry.has_filled_its_window();
+        let since = entry.withheld_at.swap(0, Ordering::SeqCst);
+        match (may_be_held, entry.is_owed.swap(0, Ordering::SeqCst) != 0) {
+            (true, _) => Withheld::Since(from_filter_clock(since)),
+            (false, true) => Withheld::Harmlessly,
+            (false, false) => Withheld::Nothing,
+        }
     }
 
-    /// Whether [`Self::allow`] would give a time.
+    /// Whether an acknowledgement has been dropped or lowered since the last [`Self::allow`].
     pub fn is_withholding(&self) -> bool {
         self.entry().withheld_at.load(Ordering::SeqCst) != 0
     }

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use super::AFTERLIFE;
 use super::copies::{DATE_SHIFT, FRAME_BYTES_MAX};
-use super::table::{Beat, Entry, Table, Way};
+use super::table::{Beat, ENDS, Entry, Table, Way};
 use crate::assembler::Register::{R0, R1, R2, R3, R4, R5, R6, R7, R8, R9, R10};
 use crate::assembler::*;
 
@@ -20,7 +20,11 @@ enum Label {
     Live,
     Ended,
     Void,
+    Lowered,
+    Withheld,
+    Allowed,
     Reset,
+    Astray,
     Seen,
     Dated,
     Restore,
@@ -54,6 +58,19 @@ pub(super) fn egress(table: &Table) -> Vec<Instruction> {
         Op::Swap(R8, 32),
     ]);
     ops.extend(pass_if_allowed());
+    ops.extend(data_length());
+    ops.extend([
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Lowered),
+        Op::Alu(MOVE, R0, 1),
+        Op::Store(WORD, (R7, IS_OWED), R0),
+        Op::Load(WORD, R9, (R7, ACKNOWLEDGED)),
+        Op::Here(Label::Lowered),
+        Op::Store(WORD, (R7, ACKNOWLEDGED), R9),
+        Op::Load(DOUBLE_WORD, R0, (R7, WITHHELD_AT)),
+        Op::Jump(NOT_EQUAL, R0, 0, Label::Withheld),
+        Op::Store(WORD, (R7, ACKNOWLEDGED_THEN), R9),
+        Op::Here(Label::Withheld),
+    ]);
     // The process stores a new limit and then takes this time. So the limit is read once more.
     ops.extend([
         Op::Call(KTIME_GET_NS),
@@ -79,6 +96,9 @@ pub(super) fn egress(table: &Table) -> Vec<Instruction> {
     ops.extend(store_bytes(in_frame(TCP_ACKNOWLEDGEMENT), (R10, TCP_ACKNOWLEDGEMENT), 4));
     ops.extend([
         Op::Jump(NOT_EQUAL, R0, 0, Label::Drop),
+        Op::Jump(ALWAYS, R0, 0, Label::Pass),
+        Op::Here(Label::Allowed),
+        Op::Store(WORD, (R7, ACKNOWLEDGED), R8),
         Op::Jump(ALWAYS, R0, 0, Label::Pass),
         // A guarded socket doesn't linger, so its end always shows as a reset.
         Op::Here(Label::Reset),
@@ -136,22 +156,35 @@ pub(super) fn ingress(table: &Table) -> Vec<Instruction> {
 }
 
 /// Takes note of r8 bytes in the entry at r7, and leaves in r9 whether they surely are no repeat.
-fn note_segment() -> [Op; 15] {
-    [
+fn note_segment() -> Vec<Op> {
+    vec![
         Op::Load(WORD, R1, (R10, TCP_SEQUENCE)),
         Op::Swap(R1, 32),
         Op::Combine(ADD, R8, R1),
         Op::Load(WORD, R2, (R7, SEEN)),
-        Op::Alu(MOVE, R9, 0),
         Op::Copy(R0, R8),
         Op::Subtract(R0, R2),
-        Op::Jump32(SIGNED_AT_MOST, R0, 0, Label::Seen),
+        Op::Jump32(SIGNED_AT_MOST, R0, 0, Label::Astray),
         Op::Store(WORD, (R7, SEEN), R8),
         // After a gap, the bytes before have been lost, and these may have been sent long ago too.
         Op::Subtract(R1, R2),
-        Op::Jump32(NOT_EQUAL, R1, 0, Label::Seen),
+        Op::Jump32(NOT_EQUAL, R1, 0, Label::Astray),
         Op::Load(WORD, R9, (R7, TELLS_REPEATS)),
+        Op::Load(WORD, R3, (R7, ARRIVALS)),
+        Op::Copy(R1, R3),
+        Op::Alu(AND, R1, ENDS as u32 - 1),
+        Op::Alu(LEFT_SHIFT, R1, 1),
+        Op::Combine(ADD, R1, R7),
+        Op::Store(HALF_WORD, (R1, offset_of!(Entry, ends) as i16), R8),
+        Op::Alu(ADD, R3, 1),
+        Op::Jump(ALWAYS, R0, 0, Label::Seen),
+        // The station's window may have shrunk, so what it has shown of that no longer counts.
+        Op::Here(Label::Astray),
+        Op::Alu(MOVE, R9, 0),
+        Op::Alu(MOVE, R3, 0),
+        Op::Store(WORD, (R7, FLIGHT_MAX), R3),
         Op::Here(Label::Seen),
+        Op::Store(WORD, (R7, ARRIVALS), R3),
         Op::Load(HALF_WORD, R0, (R10, IP_LENGTH)),
         Op::Store(HALF_WORD, (R10, COPY_IP + 2), R0),
     ]
@@ -245,7 +278,7 @@ fn pass_if_allowed() -> [Op; 4] {
         Op::Load(WORD, R9, (R7, ALLOWED)),
         Op::Copy(R0, R8),
         Op::Subtract(R0, R9),
-        Op::Jump32(SIGNED_AT_MOST, R0, 0, Label::Pass),
+        Op::Jump32(SIGNED_AT_MOST, R0, 0, Label::Allowed),
     ]
 }
 
@@ -303,6 +336,11 @@ const COPY_IP: i16 = -88;
 const SEEN: i16 = offset_of!(Entry, seen) as i16;
 const BEAT: i16 = offset_of!(Entry, beat) as i16;
 const TELLS_REPEATS: i16 = offset_of!(Entry, tells_repeats) as i16;
+const ARRIVALS: i16 = offset_of!(Entry, arrivals) as i16;
+const FLIGHT_MAX: i16 = offset_of!(Entry, flight_max) as i16;
+const ACKNOWLEDGED: i16 = offset_of!(Entry, acknowledged) as i16;
+const ACKNOWLEDGED_THEN: i16 = offset_of!(Entry, acknowledged_then) as i16;
+const IS_OWED: i16 = offset_of!(Entry, is_owed) as i16;
 const ALLOWED: i16 = offset_of!(Entry, allowed) as i16;
 const WITHHELD_AT: i16 = offset_of!(Entry, withheld_at) as i16;
 const ENDED_AT: i16 = offset_of!(Entry, ended_at) as i16;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddrV4;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, Ordering};
 
 use qgate_priority::Mutex;
 
@@ -12,7 +12,9 @@ use super::AFTERLIFE;
 use crate::clock::filter_now_ns;
 use crate::sys::{self, Shared, SharedArray};
 
-const ENTRIES: u32 = 1 << 16;
+const ENTRIES: u32 = 1 << 15;
+/// More than the window with which a TCP begins, and a power of two.
+pub(super) const ENDS: usize = 16;
 const ADDRESSES_MAX: u32 = 1 << 13;
 /// Far more than a node has event loops.
 pub(super) const BEATS: u32 = 128;
@@ -31,6 +33,17 @@ pub(super) struct Entry {
     pub(super) beat: AtomicU32,
     /// Whether the filter has seen the last bytes that were read, and so can tell a repeat.
     pub(super) tells_repeats: AtomicU32,
+    /// How many segments have come in order, since the station last seemed to lose one.
+    pub(super) arrivals: AtomicU32,
+    /// The low bits of the numbers after the last of those.
+    pub(super) ends: [AtomicU16; ENDS],
+    /// The most of them that were seen to be unacknowledged at once.
+    pub(super) flight_max: AtomicU32,
+    /// The last acknowledgement that has left, and what that was when one was first withheld.
+    pub(super) acknowledged: AtomicU32,
+    pub(super) acknowledged_then: AtomicU32,
+    /// Whether a bare acknowledgement has been dropped.
+    pub(super) is_owed: AtomicU32,
     /// When an acknowledgement was first dropped or lowered.
     pub(super) withheld_at: AtomicU64,
     /// When its socket ended.
@@ -40,6 +53,21 @@ pub(super) struct Entry {
 #[expect(unsafe_code, reason = "the kernel writes to this memory")]
 // SAFETY: it has only atomic integers.
 unsafe impl Shared for Entry {}
+
+impl Entry {
+    /// Whether the station has had as many segments under way as ever, while the filter was withholding.
+    pub(super) fn has_filled_its_window(&self) -> bool {
+        let known = &self.ends[..ENDS.min(self.arrivals.load(Ordering::SeqCst) as usize)];
+        let beyond = |number: &AtomicU32| {
+            let number = number.load(Ordering::SeqCst) as u16;
+            let ends = known.iter().map(|it| it.load(Ordering::Relaxed));
+            ends.filter(|it| it.wrapping_sub(number).cast_signed() > 0).count()
+        };
+        let (at_most, at_least) = (beyond(&self.acknowledged_then), beyond(&self.acknowledged));
+        let flight_max = self.flight_max.fetch_max(at_least as u32, Ordering::SeqCst);
+        at_most == known.len() || at_most >= flight_max as usize
+    }
+}
 
 /// When an event loop last began a turn.
 #[repr(C)]
@@ -114,7 +142,10 @@ impl Table {
         entry.allowed.store(allowed, Ordering::SeqCst);
         entry.seen.store(allowed.wrapping_sub(1), Ordering::SeqCst);
         entry.beat.store(beat, Ordering::SeqCst);
-        entry.tells_repeats.store(0, Ordering::SeqCst);
+        entry.acknowledged.store(allowed, Ordering::SeqCst);
+        for count in [&entry.tells_repeats, &entry.arrivals, &entry.flight_max, &entry.is_owed] {
+            count.store(0, Ordering::SeqCst);
+        }
         entry.withheld_at.store(0, Ordering::SeqCst);
         entry.ended_at.store(0, Ordering::SeqCst);
         sys::set_in_map(&self.places, &key, Some(&place))

@@ -14,7 +14,7 @@ use qgate_address::Position;
 use qgate_cell::{Instant, SocketState};
 use qgate_config::{OnFailover, Plant};
 use qgate_device_io::tcp_info;
-use qgate_fence::{Guard, Guards, Peers, Pulse};
+use qgate_fence::{Guard, Guards, Peers, Pulse, Withheld};
 use socket2::SockRef;
 
 use self::voice::Voice;
@@ -125,12 +125,12 @@ impl TcpSocket {
 
     pub(super) fn allow(&mut self, end: u32, acknowledges: bool) -> Option<Instant> {
         let Kept { voice, guard } = self.kept.as_deref()?;
-        let withheld_at = guard.as_ref()?.allow(end)?;
-        if acknowledges {
+        let withheld = guard.as_ref()?.allow(end);
+        if acknowledges && withheld != Withheld::Nothing {
             // If it's lost, the station repeats its bytes, and the kernel answers those.
             _ = voice.acknowledge(&self.stream, end);
         }
-        Some(Instant(withheld_at))
+        if let Withheld::Since(at) = withheld { Some(Instant(at)) } else { None }
     }
 
     pub(super) fn unguard(&mut self) {

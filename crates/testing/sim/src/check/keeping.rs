@@ -15,6 +15,8 @@ const AFTERMATH: Duration = ms(3_000);
 /// By then a holder has told its peers of a connection, and an heir has given up on one.
 const NOTED_WITHIN: Duration = ms(300);
 const JUDGED_WITHIN: Duration = ms(500);
+/// A station shows that it counts its ids only after so many.
+const RECENT_IDS: u32 = 16;
 
 /// No write runs late to save a connection. Its deadline counts from when it would have reached a
 /// node, if that hadn't failed and no filter had kept it in its station.
@@ -108,12 +110,22 @@ pub(super) fn survival(evidence: &Evidence<'_>) -> Finding {
         let is_patient = history.station_timeout >= ms(500);
         let was_served =
             history.delivered_at(first).is_some_and(|it| it + NOTED_WITHIN < during.start);
+        let is_owed = is_loss && was_served && is_patient && history.moves.is_empty();
+        // No heir can know which ids such a request has spent.
+        let is_missed = |it: &Request| {
+            it.connection() == first.connection()
+                && it.replies.first().is_some_and(|reply| reply.0 < during.start + ms(10))
+                && it.answer().is_none()
+                && (it.earlier < RECENT_IDS + 1 || history.tells_of_drops)
+        };
         ensure!(
-            !(is_loss
-                && was_served
-                && is_patient
-                && history.moves.is_empty()
-                && !history.may_overload),
+            !is_owed
+                || evidence.excuses("reset: overload", number, history.may_overload)
+                || evidence.excuses(
+                    "reset: an earlier request had had no answer",
+                    number,
+                    history.requests.iter().any(is_missed)
+                ),
             "connection {} broke at {at:?}, for {fault:?} alone",
             first.connection()
         );

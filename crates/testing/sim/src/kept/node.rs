@@ -19,6 +19,9 @@ const AFTERLIFE: Duration = ms(1_000);
 /// The peers get copies once the process hasn't begun a turn for this long.
 const STALL: Duration = ms(1);
 
+/// The filter remembers so many segments.
+const ENDS: usize = 16;
+
 /// When a process last began a turn, in true time and on its clock, and its incarnation.
 pub(crate) type Beat = Rc<Cell<(Time, Instant, u64)>>;
 
@@ -55,6 +58,14 @@ struct Guard {
     seen: Place,
     /// It has seen the last bytes that were read, and so can tell a repeat.
     tells_repeats: bool,
+    /// Where the segments end that have come in order since the last sign of a loss,
+    ends: Vec<Place>,
+    /// and the most of them that were seen to be unacknowledged at once.
+    flight_max: usize,
+    /// The last acknowledgement that has left, and what that was when one was first withheld.
+    acknowledged: [Place; 2],
+    /// A bare one has been dropped.
+    is_owed: bool,
     beat: Beat,
 }
 
@@ -103,7 +114,16 @@ impl Stream {
             if packet.end.is_some() {
                 return;
             }
-            if packet.acknowledged > guard.allowed {
+            let (is_beyond, is_bare) =
+                (packet.acknowledged > guard.allowed, packet.bytes.is_empty());
+            if !(is_beyond && is_bare) {
+                guard.acknowledged[0] = packet.acknowledged.min(guard.allowed);
+            }
+            if is_beyond {
+                guard.is_owed |= is_bare;
+                if guard.withheld_at.is_none() {
+                    guard.acknowledged[1] = guard.acknowledged[0];
+                }
                 guard.withheld_at.get_or_insert(now);
                 self.withheld = Some(std::mem::replace(&mut packet.acknowledged, guard.allowed));
                 if packet.bytes.is_empty() {
@@ -184,8 +204,17 @@ impl End {
     pub(crate) fn guard(&mut self, beat: Beat) {
         // The filter has seen nothing yet of what lies unread.
         let allowed = self.received as Place - self.inbox.len() as Place;
-        let guard =
-            Guard { allowed, withheld_at: None, seen: allowed - 1, tells_repeats: false, beat };
+        let guard = Guard {
+            allowed,
+            withheld_at: None,
+            seen: allowed - 1,
+            tells_repeats: false,
+            ends: Vec::new(),
+            flight_max: 0,
+            acknowledged: [allowed; 2],
+            is_owed: false,
+            beat,
+        };
         self.stream_mut().guard.get_or_insert(guard);
     }
 
@@ -194,11 +223,16 @@ impl End {
         guard.allowed = acknowledged;
         guard.tells_repeats |= guard.seen == acknowledged;
         let withheld_at = guard.withheld_at.take()?;
-        if acknowledges {
+        let known = &guard.ends[guard.ends.len().saturating_sub(ENDS)..];
+        let [at_least, at_most] =
+            guard.acknowledged.map(|it| known.iter().filter(|&&end| end > it).count());
+        let may_be_held = at_most == known.len() || at_most >= guard.flight_max;
+        guard.flight_max = guard.flight_max.max(at_least);
+        if (std::mem::take(&mut guard.is_owed) || may_be_held) && acknowledges {
             let packet = Packet { acknowledged, ..self.bare() };
             self.stream_mut().emit(now, packet);
         }
-        Some(withheld_at)
+        may_be_held.then_some(withheld_at)
     }
 
     pub(crate) fn unguard(&mut self, now: Time) {
@@ -306,6 +340,10 @@ impl End {
         let guard =
             self.stream_mut().guard.as_mut().filter(|_| is_listed && !packet.bytes.is_empty())?;
         let is_first = guard.tells_repeats && packet.start == guard.seen;
+        match packet.start == guard.seen {
+            true => guard.ends.push(packet.start + packet.bytes.len() as Place),
+            false => (guard.ends, guard.flight_max) = (Vec::new(), 0),
+        }
         guard.seen = guard.seen.max(packet.start + packet.bytes.len() as Place);
         let (beat_at, instant, incarnation) = guard.beat.get();
         // The filter's clock may be slewed by a quarter.

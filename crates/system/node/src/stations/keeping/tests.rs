@@ -120,6 +120,29 @@ fn a_station_keeps_its_bytes_until_they_are_allowed() {
     assert_eq!(socket.allow(after(&state, 2), false), None);
 }
 
+/// A flood's pipelines would otherwise all be in doubt whenever a turn is slow.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_station_is_not_held_up_with_fewer_segments_under_way_than_it_has_had() {
+    let (mut rig, mut socket, state) = guarded([1, 1]);
+    // A probe for a lost tail is a repeat, after which nothing is known of the window.
+    rig.far.sh("sysctl net.ipv4.tcp_early_retrans=0");
+    let mut asked = 0;
+    let mut burst = |count| {
+        (0..count).for_each(|_| rig.ask(&mut socket));
+        socket.send(b"reply").unwrap();
+        rig.hear(b"reply");
+        asked += count;
+        let is_held = socket.allow(after(&state, asked), false).is_some();
+        socket.send(b"again").unwrap();
+        rig.hear(b"again");
+        is_held
+    };
+    assert!(burst(1) && burst(1), "this is all that a station with Nagle's rule shows");
+    until("a short burst follows a long one", || burst(3) && !burst(2));
+    assert!(burst(4));
+}
+
 /// The station checks this segment's sum, which it doesn't for one from a kernel on its own machine.
 #[test]
 #[ignore = "needs root, ip and nft"]
