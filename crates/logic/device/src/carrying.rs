@@ -78,6 +78,17 @@ pub(crate) enum Taking {
 }
 
 impl Device {
+    /// What a successor must know, if the device has passed the trial of a second connection. A writer
+    /// that outlasts this leader would leave it no time for a trial of its own.
+    pub fn passed_vetting(&self) -> Option<Vetting> {
+        self.line.as_ref()?.passed_vetting()
+    }
+
+    /// Takes that from a leader.
+    pub fn take_vetting(&mut self, vetting: Vetting) {
+        self.line.iter_mut().for_each(|it| it.take_vetting(vetting));
+    }
+
     /// Promises the connection for writes to a successor, if there is one. Returns what to tell it.
     pub fn promise_connection(&mut self) -> Option<CarryNews> {
         let vetting = self.line.as_ref().and_then(|it| it.vetting_if_carriable());
@@ -117,7 +128,7 @@ impl Device {
         match news {
             CarryNews::Promised(vetting) => {
                 self.taking = Taking::Promised;
-                self.line.iter_mut().for_each(|it| it.take_vetting(vetting));
+                self.take_vetting(vetting);
             }
             CarryNews::Parked(line) if self.awaits_connection() => {
                 self.taking = Taking::Parked(at, line)

@@ -47,6 +47,7 @@ pub use line::destination::Destination;
 pub use line::health::{LineState, Report, SHOWN_FOR};
 pub use line::pollers::allows_further_connections;
 pub use line::profile::Losses;
+pub use line::readers::Vetting;
 pub use line::sockets::{
     Dial, DialError, Guard, Lookup, Overheard, Parting, Resolution, Segment, SocketId, SocketPath,
     Sockets,

@@ -231,6 +231,10 @@ impl Line {
         self.connections.writes.can_promise().then(|| self.connections.readers.vetting())
     }
 
+    pub(crate) fn passed_vetting(&self) -> Option<Vetting> {
+        self.connections.readers.passed_vetting()
+    }
+
     pub(crate) fn take_vetting(&mut self, vetting: Vetting) {
         self.connections.readers.take_vetting(vetting);
     }

@@ -137,6 +137,11 @@ impl Readers {
         Vetting { room: self.room, proofs: self.proofs, slots: self.slots }
     }
 
+    /// The same, if the device has passed.
+    pub(crate) fn passed_vetting(&self) -> Option<Vetting> {
+        (self.proofs >= PROOFS_MIN).then(|| self.vetting())
+    }
+
     pub(crate) fn take_vetting(&mut self, theirs: Vetting) {
         if theirs.room != Room::Unknown {
             (self.room, self.proofs, self.slots) = (theirs.room, theirs.proofs, theirs.slots);

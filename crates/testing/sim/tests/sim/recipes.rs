@@ -375,3 +375,36 @@ fn dropped_setpoint_stays_missing_through_a_power_cut_and_sealed_history_and_a_s
 fn is_confirmed(history: &History, request: usize) -> bool {
     history.requests[request].answer().is_some_and(|it| it[0] == 6)
 }
+
+/// A trial of its own could stop the drive that the batch server commands.
+#[test]
+fn successor_gives_a_slow_controller_its_second_connection_beside_a_writer_that_has_stayed() {
+    let settings = Settings {
+        controllers_per_cell: 1,
+        scans: true,
+        side_by_side: true,
+        service_time: ms(60),
+        is_service_steady: true,
+        source_addresses: true,
+        controller_timeout: ms(1_000),
+        ..Settings::default()
+    };
+    let mut server = BatchServer::new(settings, Habits { node: Some(1), ..STEADY }, 0);
+    let watch = |server: &mut BatchServer, writes: bool| {
+        let mut lost = 0;
+        for value in 1..=40 {
+            let poll = server.world.poll(2, 0).unwrap();
+            server.run_for(ms(3));
+            let write = writes.then(|| server.write(SETPOINTS[0], value)).flatten();
+            lost += usize::from(write.is_some_and(|it| !server.world.history().requests[it].heard));
+            server.await_reply(poll);
+        }
+        lost
+    };
+    watch(&mut server, false);
+    assert_eq!(watch(&mut server, true), 0);
+    server.world.inject(Fault::PowerCut(0, Moment::Now), ms(60_000));
+    (0..20).for_each(|value| _ = server.write(SETPOINTS[1], value));
+    watch(&mut server, true);
+    assert_eq!(watch(&mut server, true), 0);
+}
