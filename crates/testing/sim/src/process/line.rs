@@ -231,14 +231,15 @@ impl Sockets for System<'_> {
         state: &SocketState,
         _: Duration,
     ) -> Result<SocketPath, DialError> {
-        if !self.may_repair() {
-            return Err(DialError::Failed(ErrorKind::PermissionDenied.into()));
-        }
-        let socket = self.env.adopt_line(self.caller, id, state);
+        let socket = self.env.parked_line(self.controller(), state).filter(|_| self.may_repair());
+        let socket = socket.ok_or(DialError::Failed(ErrorKind::PermissionDenied.into()))?;
+        self.env.adopt_line(self.caller, id, socket);
         Ok(self.keep(id, socket, source))
     }
 
     fn reset_parked(&mut self, _: SocketAddr, state: &SocketState) {
-        self.env.reset_parked_line(state);
+        self.env
+            .parked_line(self.controller(), state)
+            .inspect(|&it| self.env.reset_parked_line(it));
     }
 }

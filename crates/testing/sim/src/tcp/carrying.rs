@@ -31,14 +31,15 @@ impl Env {
         })
     }
 
-    /// Gives a parked connection to `caller`, and returns its number.
-    pub(crate) fn adopt_line(
-        &mut self,
-        caller: Caller,
-        id: SocketId,
-        state: &SocketState,
-    ) -> usize {
-        let socket = state.sequences[0] as usize;
+    /// The number of the connection to `controller` that `state` describes, unless that is garbled.
+    pub(crate) fn parked_line(&self, controller: usize, state: &SocketState) -> Option<usize> {
+        let [socket, copy] = state.sequences.map(|it| it as usize);
+        let it = self.field.sockets.get(socket).filter(|_| socket == copy)?;
+        (it.controller == controller).then_some(socket)
+    }
+
+    /// Gives a parked connection to `caller`.
+    pub(crate) fn adopt_line(&mut self, caller: Caller, id: SocketId, socket: usize) {
         let it = &mut self.field.sockets[socket];
         assert!(std::mem::take(&mut it.is_parked), "two nodes adopt one connection");
         assert_eq!(it.state, State::Closed, "the old leader still has the socket");
@@ -47,12 +48,11 @@ impl Env {
         (it.acknowledged_bytes, it.heard_before) = (0, it.heard);
         trace!(self, "{} adopts connection {socket}", caller.name);
         self.transmit(socket, 0);
-        socket
     }
 
     /// The controller takes the reset even if the connection has gone on since, as uIP does.
-    pub(crate) fn reset_parked_line(&mut self, state: &SocketState) {
-        self.cross_wire(state.sequences[0] as usize, Packet::Reset);
+    pub(crate) fn reset_parked_line(&mut self, socket: usize) {
+        self.cross_wire(socket, Packet::Reset);
     }
 }
 

@@ -74,7 +74,7 @@ impl Carrying {
         }
         if let Some(it) = self.predecessor {
             // One that has stopped since has left its connections all the same.
-            let is_over = term > it.term + 1 || host.has_come(it.until);
+            let is_over = it.is_outdated_in(term) || host.has_come(it.until);
             let is_gone = !host.link(it.peer).liveness.is_alive();
             for slot in controllers.slots() {
                 if is_over || is_gone && controllers[slot].awaits_connection() {
@@ -123,9 +123,14 @@ impl Move {
         Self { peer, term, until: host.instant() + controllers.deadline_max(host) + PATIENCE }
     }
 
+    /// Only the leader of the very next term may adopt.
+    fn is_outdated_in(&self, term: u64) -> bool {
+        term.saturating_sub(self.term) > 1
+    }
+
     /// Whether the successor will adopt nothing more.
     fn is_over(&self, host: &mut Host, term: u64) -> bool {
-        term > self.term + 1
+        self.is_outdated_in(term)
             || !host.link(self.peer).liveness.is_alive()
             || host.has_come(self.until)
     }

@@ -37,7 +37,9 @@ impl DeviceConnection {
     pub(crate) fn take_past(&mut self, now: Instant, past: Past) {
         (self.opened_at, self.active_at) = (now - past.open_for, now - past.idle_for);
         self.first_answer_at = Some(self.opened_at);
-        (self.requests, self.answers) = (past.answers, past.answers);
+        // A peer's number must leave room to count on.
+        let answers = past.answers.min(u32::MAX.into());
+        (self.requests, self.answers) = (answers, answers);
         (self.has_written, self.padding) = (past.has_written, past.padding);
     }
 }
