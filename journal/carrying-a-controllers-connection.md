@@ -24,7 +24,22 @@ The new connection had a purpose, though. Its handshake from the source address 
 
 The round trip, the writers and the result of the [second connection's trial](../docs/internals/devices.md#the-second-connection) go along too. The kernel has no round trip on a new socket, and a line would take the device for distant. No trial may be made beside a drive's connection, and that is now never new.
 
+## Evidence
+Five drives that stop when their connection ends each had a cell of a retrofit, with a station that wrote and one that polled ten times a second. Each of the three nodes was rebooted three times. Both programs ran at the same time, on crowded cores.
+
+| scan, deadline | trips before | trips now | failed writes before | failed writes now |
+| --- | --- | --- | --- | --- |
+| 0, 50 ms | 6 | 0 | 0 | 0 |
+| 5, 50 ms | 6 | 0 | 0 | 0 |
+| 20, 100 ms | 6 | 0 | 0 | 0 |
+| 50, 400 ms | 6 | 0 | 0 | 0 |
+| 50, 50 ms | 15 | 0 | 9 | 0 |
+
+The programs differ in more than this change, which may explain the last row's writes. Only Linux has been the device.
+In the simulator, a connection that is carried with an open write makes that write run late, and the checker finds it. That and two other bugs are planted.
+
 ## Wrong guesses
+- Two of those bugs at first got past the tests. One test sent its write after the stop, so the old leader never had it.
 - A leader forgot its writers as it stepped down, which is before it parks. A station that left at that moment was then never missed, and its drive would have run on. `the_device_sees_the_loss_of_a_station_that_leaves_around_the_move` found that.
 
 ## Cost

@@ -43,7 +43,7 @@ The made-up level 8 adds a note, a field of the summary and a message.
 | 0.7.0 alone | 33 | 160,294 | 95 | 3 | 19 ms |
 | 0.6.0 alone, a release build | 33 | 147,632 | 14 | 0 | 15 ms |
 
-**The aim was 100 restarts with no loss, and these runs don't show it.** No promise was broken in them. They ran debug builds with all three nodes on six cores of a machine with a load of 50 to 130. The losses came in a few bursts of under 100 ms, and one program alone had them too, so they aren't the levels'. Those that were looked at fell inside a node's handover, where a stall of some milliseconds adds to that of an address's move. The cause of the 105 broken connections is unknown, since that run's logs had been deleted, and four more runs didn't repeat it. Repeat this on a quiet machine:
+**The aim was 100 restarts with no loss, and these runs don't show it.** No promise was broken in them. They ran debug builds with all three nodes on six cores of a machine with a load of 50 to 130. The losses came in a few bursts of under 100 ms, and one program alone had them too, so they aren't the levels'. Those that were looked at fell inside a node's handover, where a stall of some milliseconds adds to that of an address's move. The cause of the 105 broken connections is unknown, since that run's logs had been deleted, and four more runs didn't repeat it. This repeats them:
 
 ```sh
 qgate plant faults --qgate tools/either-level --kinds restart --aims all --count 34 \
@@ -51,6 +51,17 @@ qgate plant faults --qgate tools/either-level --kinds restart --aims all --count
 ```
 
 One station at 20 writes a second, in a retrofit, lost none of 1,273 writes through 12 restarts and reboots that went there, back, there again and on after the confirmation.
+
+### On quiet cores
+That command then ran release builds without LTO on ten cores of their own, with the folders in memory. The disks' flushes took 0.3 ms. Controllers' connections [went along](carrying-a-controllers-connection.md) too.
+
+| build | restarts | writes | lost | polls unanswered | stations' connections broken | slowest write |
+| --- | --- | --- | --- | --- | --- | --- |
+| f1b7a7e5 | 36 | 146,274 | 3 | 0 | 0 | 38 ms |
+| f1b7a7e5 | 66 | 277,418 | 0 | 0 | 0 | 21 ms |
+| 1adb2c52 | 102 | 428,093 | 0 | 0 | 0 | 38 ms |
+
+The three were dropped as `leader_lost`, in two cells within 3 ms. Their leader was not the node that was stopping, and the third node took its place 25 ms later. So that leader's loop seems to have stood still, and nothing shows why. The 105 broken connections didn't come back, and stay untraced.
 
 ### On starved cores
 Another model ran three release builds side by side on a machine with a load of 120 to 390, for 18 restarts at a third of that load. Only 0.6.0 had LTO. No promise was broken.
@@ -62,7 +73,7 @@ Another model ran three release builds side by side on a machine with a load of 
 | 0.7.0 | 20; 14; 10; 63; 26 | 3; 0.6; 0.6; 4 |
 
 **So starved nodes lost about twice as many writes, and fewer polls,** until [polls gave way there too](starved-nodes.md). The losses are in all phases of a restart, and mostly `no_quorum` and `late`. These stations never wait, so the likely cause is that polls are no longer refused. That isn't proved: without polls, the last two builds lost 2 and 6% against 6 and 6%. Without restarts, all three lost at most 2 of 13,746.
-With six cores to themselves, in one run each of 18 restarts at the full load, the three lost 0, 0 and 62 writes, the last in four bursts. A quiet machine has still not been tried.
+With six cores to themselves, in one run each of 18 restarts at the full load, the three lost 0, 0 and 62 writes, the last in four bursts.
 
 ## Freezing the bytes
 Examples that someone writes miss the variant that is added later, and the private types were being rewritten on the same day. A schema from serde's reflection would miss hand-made encodings. So a search makes the examples: it changes one byte after another, and keeps those whose `Debug` text shows a new pair of names. It takes under a second for each type. It found no write record, since that has rules across fields, so records keep their written examples. JSON as the text broke type inference in other unit tests, through `serde_json`'s `PartialEq` for numbers.
