@@ -23,7 +23,7 @@ Real mbusd had four units, one of them off, and took 2.04 s to give exception 11
 | Before, with `deadline_ms = 250` | 5 | 3 | 12 s |
 | Exception 11 for skipped polls | 48 | 1 | 12 s |
 | That, and the settings that `doctor --write` gives | 55 | 0 | 1.87 s |
-| That, and the try just after a write | 55 to 57 | 0 | 1.33, 1.34 and 1.73 s |
+| That, and the try just after a write | 55 to 57 | 0 | 1.33 to 1.35 s in five runs, and 1.73 s in one |
 
 We expected the fourth row to match the cable. But by cable the screen's next poll follows the delayed write, so the write after that comes a whole second into the wait. The gate's rare tries came at any moment, and a write could wait out all of one.
 So while stations write, the line repeats the skipped poll itself, 100 ms after a write. A download's next write comes sooner than that. The first two tries are the station's own, at whatever moment it asks.
