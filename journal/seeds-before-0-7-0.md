@@ -3,7 +3,7 @@
 On commit e9c11fd5, 28 of the 330,000 seeds from 920000000 on had failed, and nobody had traced them. [An earlier run](seeds-after-the-move.md) had left its checkers as they were. At one failure in 5,000 seeds, a real one could hide among the rest.
 A model traced them all on that commit, and then ran fresh seeds on the newer ones.
 
-**Two were faults of the product.** One is a wrong answer, [bug 2700](bugs/2700-restarted-leader-forgets-exception-10.md), and one wastes memory, [bug 2701](bugs/2701-idle-connection-keeps-its-last-burst.md).
+**Two of their causes were faults of the product.** One is a wrong answer, [bug 2700](bugs/2700-restarted-leader-forgets-exception-10.md), and one wastes memory, [bug 2701](bugs/2701-idle-connection-keeps-its-last-burst.md). The fresh seeds then found a false receipt, [bug 2702](bugs/2702-timeout-passes-for-a-brief-connection.md).
 
 ## The method
 A change to a checker leaves a seed's course alone. So each verdict below was tried: with the change, that very seed passes all checkers, including those that its first failure had kept from judging it. The seeds of the earlier run still took their old courses, and were tried too.
@@ -35,6 +35,10 @@ The numbers of 14 of the 28 were lost. They had failed `FlushedFirst`, `RightRep
 | `--slow` 910002203 and 931073044, and 933018682 at d01500b2 | `StaysInService`, `TrueOutcomes` | A write was `held` behind one that had expired unacknowledged, which is that reason's very definition. In the second, the acknowledgement had come 55 ms before, but only the write's end lifts such a hold. The new write would have waited two scans in that device. | Excused for slow scans, until the earlier write is answered. |
 | `--healthy` 931037137 | `StaysInService` | A healthy cell with a saturated controller handed its lead over, and 21 writes were `held`. | None. That is the open [bug 1392](bugs/1392-lead-moves-with-no-fault.md). |
 | `--slow` 930017303 and eight more | `Progress` | The run's last writes went one at a time, even to different controllers, so the test itself took up to 1 s of its 2.5. In the seed that was read, a hold took 0.9 s more, and the probes of two devices 0.5 s each. | The last writes go to all controllers at once. The limit is the same. This changes a seed's course. |
+| 934002559 at 7b56bdc7 | `TrueReceipts` | A station's timeout of 101 ms passed for a reset within 100 ms of connecting. | The product, bug 2702 |
+| `--no-ids` 934016375 at 7b56bdc7 | `RightReplies` | Two disks had failed, and the cell waited for its operator. A lone node doesn't poll a line without ids, as P5 says. | Excused while nothing commits before a loss is accepted. |
+| `--slow` 934010531 at 7b56bdc7 | `Progress` | Writes were served after 2.7 s. A hold took 1 s, and then 12 probes took a scan of 75 ms each. | None. Each step is by the manual, and the limit stays. |
+| `--fuzz` 934009458 at 7b56bdc7 | A panic | An altered term overflowed in that day's code for carried connections. | Passed on to that work. |
 
 The earlier entry blamed `scrap_replaced` for an `Accounted` failure. It was left alone: the checker already excuses a process that is switched off after its successor has started, and no seed has shown otherwise since.
 The second step of `--lossy` 501323 has not come up again either, and has no excuse.

@@ -132,6 +132,11 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     let takeover = history.timeout.max(history.transit_max) + 4 * history.timeout;
     let is_handed_over = history.lacks_ids
         && changes.any(|(_, changed)| changed <= at && poll.arrived < changed + takeover);
+    // Nor does it while its cell waits for an operator to accept a loss.
+    let cell = &history.cells[history.cell_of(number)];
+    let lacks_quorum = history.lacks_ids
+        && cell.losses_accepted.iter().any(|(_, during)| poll.arrived < during.start)
+        && !cell.commits.iter().any(|it| (poll.arrived..at).contains(&it.at));
     // Its connection is being closed, since an earlier reply under its id is missing or overdue.
     let breaks_order = |it: &Request| {
         let is_missing = it.answer().is_none() && it.replies.first().is_some_and(|it| it.0 <= at);
@@ -174,6 +179,7 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
                     .any(|it| it.earlier < poll.earlier && breaks_order(it) || has_spent_id(it)),
         )
         || excuses("lost poll: a line without ids changed hands", is_handed_over)
+        || excuses("lost poll: a line without ids had no leader", lacks_quorum)
         || excuses("lost poll: its controller was busy", is_crowded_out)
         || excuses(
             "lost poll: a fault",
