@@ -9,7 +9,7 @@ use qgate_chain::DropReason;
 use qgate_modbus::{Dialect, Exception, Layouts, RequestLength};
 use qgate_types::{Carrier, Delivery, Instant, Now, Pdu, Reply, TIMEOUT_MIN, Timing};
 
-use crate::deliveries::DeliveryEvidence;
+use crate::deliveries::{DeliveryEvidence, TICK_MAX};
 use crate::entry::{Phase, Told};
 use crate::input::Input;
 use crate::pairing::Pairing;
@@ -86,7 +86,10 @@ impl Session {
     pub fn new(now: Instant, settings: Settings, state: &TcpState, empty_at: Now) -> Self {
         let mut evidence = DeliveryEvidence::default();
         if state.repeats == 0 {
-            evidence.brief_until = now + TIMEOUT_MIN - state.since_sent - state.round_trip;
+            // The kernel counts its age in whole ticks.
+            let opened_by = now - state.since_sent;
+            let opened_from = empty_at.instant.clamp(opened_by - TICK_MAX, opened_by);
+            evidence.brief_until = opened_from + TIMEOUT_MIN - state.round_trip;
         }
         Self {
             station: Station {

@@ -1,6 +1,6 @@
 //! What a session says of each write's answer.
 
-use qgate_station::{Dating, Settings};
+use qgate_station::{Dating, Session, Settings};
 use qgate_types::Delivery::{self, Closed, Delivered, Undelivered};
 use qgate_types::{Instant, Reply};
 
@@ -188,6 +188,22 @@ fn a_close_that_the_node_has_yet_to_read_does_not_settle_a_slow_answer_either() 
     hang_up(&mut rig);
     rig.session.close(&mut rig.wire);
     assert_eq!(verdicts(&mut rig), [Undelivered]);
+}
+
+/// Bug 2702.
+#[test]
+fn a_timeout_is_no_prompt_reset_though_the_connection_waited_part_of_a_tick() {
+    for (ms, delivery) in [(96, Closed), (97, Undelivered)] {
+        let mut rig = cut_off();
+        let (now, state) = (rig.wire.now, rig.wire.state);
+        rig.session = Session::new(now, SETTINGS, &state, both_clocks(now - 3 * MS));
+        rig.ask(&command(1, 1));
+        rig.wait(ms);
+        rig.session.handle_reset(false);
+        hang_up(&mut rig);
+        rig.session.close(&mut rig.wire);
+        assert_eq!(verdicts(&mut rig), [delivery]);
+    }
 }
 
 #[test]
