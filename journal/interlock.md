@@ -40,10 +40,14 @@ A batch server with random habits downloads recipes through one random fault of 
 | As above | 400 | 1 |
 | A writer whose proof has lapsed counts as broken until it is back | 4,000 | 5 |
 | The same, with the excuse below | 4,000 | 0 |
+| The same, with kept connections in half of the seeds | 3,000 | 1 |
+| A former holder whose cable is back breaks every way | 4,000 | 0 |
 
 In the first, a cut of the stations' side kept a setpoint in the station's TCP. The station gave up, and sent the rest on a new connection while the old one still looked open. The proof that a write is young lapses before a station can time out, so it serves here too.
 
 The five all had a station that connects for each write, and a connect that failed in a cut of a cable. The nodes get the same packets as if it had never tried, and a plain cable starts that lot too. The checker excuses exactly that. No second reader has checked this.
+
+In the last, a former holder came back from a cut, drew the station, and reset its connection. The holder still took that for open, and the station lost a write as it connected again. A whole download between the former holder's note and its reset would still slip through, which takes one of under 30 ms.
 
 On real processes, `start_needs_its_setpoints.py fault` started 39 of 49 lots through twelve pauses and kills, and none on a mixed recipe. Without faults it started 44 of 44.
 

@@ -197,11 +197,16 @@ impl Setpoints {
                     writer.way = Way::Whole;
                 }
             }),
-            SetpointNews::CutOff => self.reroute(controller, |writer| {
-                if writer.process == process {
-                    writer.break_at(index);
-                }
-            }),
+            SetpointNews::CutOff | SetpointNews::Returned => {
+                let floats =
+                    self.entry(controller).is_some_and(|it| it.following.address.is_some());
+                let breaks_all = floats && news == SetpointNews::Returned;
+                self.reroute(controller, |writer| {
+                    if breaks_all || writer.process == process {
+                        writer.break_at(index);
+                    }
+                })
+            }
             SetpointNews::Kept(station) => self.reroute(controller, |writer| {
                 if writer.is_at(station) && !matches!(writer.way, Way::Broken(_)) {
                     (writer.process, writer.way) = (process, Way::Whole);

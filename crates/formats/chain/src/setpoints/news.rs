@@ -40,6 +40,8 @@ pub enum SetpointNews {
     Heard(SocketAddr),
     /// That process has been cut off from its stations.
     CutOff,
+    /// Its cable is back. It may have drawn the floating address's stations from a later holder, and reset them.
+    Returned,
     /// That process carries on this station's connection, with every byte.
     Kept(SocketAddr),
     /// It has been handed the floating address by plan, with every connection.
@@ -56,6 +58,7 @@ const BROKEN: &str = "lost the connection from ";
 const SILENT: &str = "heard nothing on the connection from ";
 const HEARD: &str = "heard again on the connection from ";
 const CUT_OFF: &str = "was cut off from the stations";
+const RETURNED: &str = "came back from a cut";
 const KEPT: &str = "kept the connection from ";
 const HANDED_OVER: &str = "took over the connections of process ";
 const BROADCASTS: &str = " with broadcasts";
@@ -76,6 +79,7 @@ impl SetpointNews {
             Self::Silent(station) => format!("{SILENT}{station}"),
             Self::Heard(station) => format!("{HEARD}{station}"),
             Self::CutOff => CUT_OFF.into(),
+            Self::Returned => RETURNED.into(),
             Self::Kept(station) => format!("{KEPT}{station}"),
             Self::HandedOver { from } => format!("{HANDED_OVER}{from:016x}"),
         };
@@ -111,6 +115,7 @@ impl SetpointNews {
             match words {
                 UNFOLLOWED => Self::Unfollowed,
                 CUT_OFF => Self::CutOff,
+                RETURNED => Self::Returned,
                 _ => return None,
             }
         };

@@ -17,7 +17,7 @@ impl<N: Network> Stations<N> {
     pub(crate) fn handle_peer_heard(&mut self, engine: &mut Engine<impl Journal>, now: Instant) {
         if self.reach.handle_peer_heard(now) {
             let reach = self.reach.clone();
-            self.report_cut(engine, |_| true);
+            self.report_cut(engine, None);
             self.reset_where(engine, now, |each, _| {
                 !each.is_local && reach.is_suspect(each.opened_at)
             });

@@ -46,17 +46,20 @@ impl<N: Network> Stations<N> {
         }
     }
 
-    /// Reports that the stations of the `chosen` controllers may have tried in vain to connect.
+    /// Reports that stations may have tried in vain to connect, since this node's cable was out. It is
+    /// the same for those of one controller, whose floating address it `has_lost`.
     pub(super) fn report_cut(
         &mut self,
         engine: &mut Engine<impl Journal>,
-        chosen: impl Fn(ControllerId) -> bool,
+        has_lost: Option<ControllerId>,
     ) {
+        let news = if has_lost.is_some() { SetpointNews::CutOff } else { SetpointNews::Returned };
         let plans = self.ports.iter().map(|(_, it)| &it.plan);
-        let guarded =
-            plans.filter(|it| !it.settings.interlocks.is_empty() && chosen(it.controller));
-        for controller in BTreeSet::from_iter(guarded.map(|it| it.controller)) {
-            engine.handle_way(self.network.now(), controller, &SetpointNews::CutOff);
+        let guarded = plans.filter(|it| !it.settings.interlocks.is_empty()).map(|it| it.controller);
+        for controller in
+            BTreeSet::from_iter(guarded.filter(|&it| has_lost.is_none_or(|lost| lost == it)))
+        {
+            engine.handle_way(self.network.now(), controller, &news);
         }
     }
 }

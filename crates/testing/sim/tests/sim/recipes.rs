@@ -212,6 +212,10 @@ fn pick<T: Copy>(rng: &mut Rng, all: &[T]) -> T {
     all[rng.usize(..all.len())]
 }
 
+fn replayed() -> Option<u64> {
+    std::env::var("RECIPE_REPLAY").ok().map(|it| it.parse().unwrap())
+}
+
 fn draw(seed: u64) -> (BatchServer, Rng) {
     let mut rng = Rng::with_seed(seed);
     let (node, pipelines) = (rng.bool().then(|| rng.usize(..3)), rng.u8(..4) == 0);
@@ -226,6 +230,7 @@ fn draw(seed: u64) -> (BatchServer, Rng) {
     let settings = Settings {
         controllers_per_cell: 1,
         floating_addresses: node.is_none(),
+        trace: replayed().is_some(),
         keeps_connections: seed.is_multiple_of(2),
         source_addresses: rng.bool(),
         tells_of_drops: rng.bool(),
@@ -320,10 +325,11 @@ fn run_healthy(seed: u64) -> Result<(), String> {
     verdict.map_err(|it| format!("seed {seed}: {habits:?}: {it}"))
 }
 
-/// `RECIPE_SEEDS` gives another number of seeds.
+/// `RECIPE_SEEDS` gives another number of seeds, and `RECIPE_REPLAY` one whose steps to print.
 fn failures(seeds: u64, run: fn(u64) -> Result<(), String>) -> Vec<String> {
     let seeds = std::env::var("RECIPE_SEEDS").map_or(seeds, |it| it.parse().unwrap());
-    (0..seeds).into_par_iter().filter_map(|seed| run(seed).err()).collect()
+    let seeds = replayed().map_or(0..seeds, |it| it..it + 1);
+    seeds.into_par_iter().filter_map(|seed| run(seed).err()).collect()
 }
 
 #[test]
@@ -407,4 +413,9 @@ fn successor_gives_a_slow_controller_its_second_connection_beside_a_writer_that_
     (0..20).for_each(|value| _ = server.write(SETPOINTS[1], value));
     watch(&mut server, true);
     assert_eq!(watch(&mut server, true), 0);
+}
+
+#[test]
+fn former_holder_that_resets_the_batch_server_starts_no_mixed_lot() {
+    run_with_fault(612).unwrap();
 }
