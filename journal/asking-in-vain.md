@@ -1,6 +1,6 @@
 # How a holder learns that its stations can't reach it
 
-This rule now serves addresses without a connection. [A quicker one](silent-stations.md) serves the rest.
+This rule now serves addresses that have no connection, or one that still works. [A quicker one](silent-stations.md) serves the rest.
 
 A holder that was cut from the stations alone kept its floating address until somebody stopped it ([bug 1388](bugs/1388-cuts-that-stop-a-cell.md)). It hears silence, which is also what idle stations send.
 
@@ -18,7 +18,7 @@ The same model found that a holder was unseated by its own machine's questions, 
 
 A node that has given an address up draws none this way for ten minutes, so stations on both sides of a split can't keep it moving. A passed connection doesn't hold the address, since a station's writes have stopped.
 
-A holder with any connection keeps the address, since nothing shows that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.
+A holder with any connection at first kept the address, since nothing showed that a peer reaches that station. A firewall that passes ARP gives the peers no evidence at all. `status` names that case, and it stays open.
 
 A second model showed two cuts that the last rule misses and the one before it mended. A host's answer never expired while it kept asking (`old_answer_keeps_address`). Nodes now go on probing such a host, and three questions without an answer end its effect. That costs each node a probe about once a second, for as long as the host asks.
 
@@ -26,8 +26,14 @@ In the other cut, a host that ignores probes from 0.0.0.0 drew no address (`prob
 
 A third model found what the steady probes broke ([bug 1880](bugs/1880-steady-askers-take-every-probe.md)). Hosts now take turns, and only a probe that was sent can count as unanswered.
 
+## A holder that serves another station
+It has its peers probe the host of each of its connections, a quarter of a second apart. That takes no new message, since a peer that gets no answer stops saying that the address is sought.
+If all are answered, the address moves by plan, and the served stations keep their connections. Where those can't go along, as with TLS, they are reset after 2 s.
+
+We also weighed a move on trial, with no probes. But if each of two stations reached only one node, they would take turns to be cut off.
+
 ## What stays open
 | the holder keeps its address | the history that looks the same to all three nodes |
 | --- | --- |
 | A filter in the switch passes ARP and drops TCP (`firewalled_holder_keeps_address`). | A host has asked for the address, got its answer, and has nothing to send. No node gets any other packet. |
-| It serves one station and is cut from another (`busy_holder_keeps_address`). | There is none, but a move is no cure. It resets the served station, and a peer may be cut from that one in turn. The peers would first have to probe every connected station, which we didn't build. |
+| It is cut from one station, and one of the peers that hear that station is cut from another. | There is none. The address could go to the third node, but the holder can't choose its successor. |

@@ -35,5 +35,5 @@ The simulator's cuts end within a second.
 - Where the holder still hears its stations, they reset their connections after a second. An address that hadn't moved by then had no station left to call silent, and stayed for the whole cut. Its search now goes on.
 
 ## What stays open
-A filter that passes ARP answers the holder too, and an address with one station that is still served stays where it is ([bug 1388](bugs/1388-cuts-that-stop-a-cell.md)). Stations that get no probes, over UDP or in `unprobed_hosts`, still wait for their ARP entries.
+A filter that passes ARP answers the holder too ([bug 1388](bugs/1388-cuts-that-stop-a-cell.md)). Stations that get no probes, or share their address with one that is still served, wait for their ARP entries.
 A node that has given an address up takes none for ten minutes, so a cut of a second leaves the hall on two nodes for that long.

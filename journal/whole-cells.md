@@ -17,10 +17,15 @@ It led cells whose addresses were on another node, and [a leader can't defer the
 ## The changes
 - **The addresses go home first, and the lead follows.** A move that fails now leaves the cell whole. Following takes no turn among the paced moves, so a cell takes one turn in place of two.
 - **A cell gathers while the third node is down,** if the node that it gathers on is connected no worse than the leader.
+- **A full leader follows at once,** without a probation for the holder or a lull. With the first two changes alone, a real leader stayed full for 6 s. In the simulator such a leader's requests seemed slow, and the needless election had put the holder on probation.
+- **An address that must move goes to the leader,** unless that has its share. After a kill with 380 cells, no cell then needed a second election. The simulator can't show this, since one survivor wins all its elections.
+- **A node that stops spreads its addresses' moves over 0.9 s,** where it took 0.5. The first stop of the rolling restart had lost 200 and 980 writes, and then lost under 15 in any tenth of a second.
 - **The loads are forgotten when an address moves.**
 - **A snapshot no longer searches all ports for each address.** That was about 2.5 of its 6 ms with 190 cells in a loop.
 
 A node's trial with its first address had been paced by the node itself, since it got the leads first. Every leader now holds back when it sees that address move.
+
+A lead now stays with an address that a passed connection pins, where it used to go home alone.
 
 ## Not built
 Batches of several cells in one turn. With one turn for each cell, two leaders of two loops each give back 127 cells in about 2 s.

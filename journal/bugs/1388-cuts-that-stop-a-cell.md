@@ -10,12 +10,12 @@ A holder that is cut from the stations alone keeps its floating address. One cut
 No node has evidence that stations are trying and failing, since silence is also what an idle station sends. The older files have the other causes.
 
 ## Fix
-A holder gives its address up on [the evidence of ARP](../asking-in-vain.md). One behind a filter that passes ARP still keeps it, and so does one that some other station reaches.
+A holder gives its address up on [the evidence of ARP](../asking-in-vain.md). One behind a filter that passes ARP still keeps it. One that some other station reaches first has its peers probe that station.
 One whose stations are connected now [asks its peers at once](../silent-stations.md).
 
 ## Test
 `an_address_leaves_a_holder_that_its_stations_cannot_reach`, and the cases `cut_off_holder_keeps_address`, `unheard_holder_keeps_address` and `old_answer_keeps_address`, all failed before the fix. So did `probeless_station_keeps_address`.
-`firewalled_holder_keeps_address` and `busy_holder_keeps_address` are expected to show their faults. What is left of bugs 416 and 478 has tests under those numbers.
+So did `busy_holder_keeps_address`, and `asking_host_takes_served_address` shows that the served station is spared. `firewalled_holder_keeps_address` is expected to show its fault. What is left of bugs 416 and 478 has tests under those numbers.
 
 ## Cost
 About one ARP packet a second from each node to a host that keeps asking. A node that has given an address up takes none by plan for ten minutes.

@@ -1,7 +1,7 @@
 """The holder of a floating address serves one station, and a switch passes nothing between it and
 another (control: nothing is cut).
 
-The right result is that the other station is served too.
+The right result is that the other station is served too, and that the first keeps its connection.
 """
 
 import time
@@ -13,7 +13,7 @@ from ..plant import FLOOR, PATIENCE
 from ..retrofit import retrofit
 from .cut_off_holder_keeps_address import OVEN, holder, served
 
-BUG, EXPECT = 1388, Expect.FAULT
+BUG, EXPECT = 1388, Expect.SOUND
 
 
 def run(trigger: bool) -> None:
@@ -30,4 +30,6 @@ def run(trigger: bool) -> None:
         lose(f"iifname {ends} oifname {ends}")
     shell("ip neigh flush dev eth0", FLOOR)
     station = within(20, served)
-    verdict(not station, f"the other station is served: {bool(station)}")
+    is_kept = bool(panel.ask(write(2), PATIENCE))
+    served_too = f"the other station is served: {bool(station)}"
+    verdict(not (station and is_kept), f"{served_too}, and the panel is: {is_kept}")

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use qgate_consensus::{Cable, Connectivity, Fitness, PeerIndex, RETRY_GAP};
+use qgate_consensus::{Cable, Connectivity, Fitness, PEERS, PeerIndex, RETRY_GAP};
 use qgate_types::TIMEOUT_MIN;
 
 use super::{NODES, Node, NodeIndex, OWN, Seat, Situation, Trust};
@@ -55,8 +55,10 @@ impl Situation {
 
     /// The follower that should lead, if no station would notice the change now.
     pub(crate) fn better_leader(&self) -> Option<PeerIndex> {
-        if self.has_long_write
-            || self.has_slow_request
+        // Relayed polls can keep a leader full for good, and all its requests then seem slow.
+        let is_swamped =
+            self.leader.is_full && PEERS.into_iter().any(|it| self.holds_addresses(it));
+        if (self.has_long_write || self.has_slow_request) && !is_swamped
             || self.since_handover < HANDOVER_GAP
             || self.since_address_moved < FOLLOWING_GAP
         {
@@ -73,7 +75,12 @@ impl Situation {
             // A node that takes a cell's requests has most of its work, and its stations' trust, already.
             let has_requests = it.has_the_stations || it.addresses_held > 0;
             let draws_addresses = !has_requests && self.addresses_held != [0; 3];
-            self.is_trusted(node, if draws_addresses { Trust::Addresses } else { Trust::Lead })
+            let trust = match is_swamped && self.holds_addresses(node) {
+                true => Trust::Nothing,
+                false if draws_addresses => Trust::Addresses,
+                false => Trust::Lead,
+            };
+            self.is_trusted(node, trust)
                 && (has_requests || self.has_room(node))
                 // Stalls and lost packets cost such a controller more than the move does.
                 && (!self.is_move_costly || it.soundness() > own.soundness())
@@ -120,6 +127,7 @@ impl Situation {
         self.nodes().all(|it| it.health.fitness != Fitness::Leaving)
             && self.node(node).is_some_and(|Node { health, trust, .. }| {
                 *trust >= with
+                    && health.fitness == Fitness::Fit
                     && health.connectivity >= connectivity
                     && health.unreached.count() <= ours.unreached.count()
                     && (ours.lacks_source || !health.lacks_source)

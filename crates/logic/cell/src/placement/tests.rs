@@ -117,6 +117,18 @@ fn a_slow_write_puts_off_only_a_handover_that_can_wait() {
     assert_eq!(preferred_leader(&cell), Some(0));
 }
 
+#[test]
+fn a_full_leader_gives_way_to_the_node_with_the_addresses_without_waiting() {
+    let mut cell = cell([1, 2, 0], [0; 3]);
+    (cell.addresses_held, cell.has_slow_request) = ([4, 0, 0], true);
+    cell.followers[0].as_mut().unwrap().trust = Trust::Nothing;
+    assert_eq!(preferred_leader(&cell), None);
+    cell.leader.is_full = true;
+    assert_eq!(preferred_leader(&cell), Some(0));
+    cell.followers[0].as_mut().unwrap().health.fitness = Fitness::Sluggish;
+    assert_eq!(preferred_leader(&cell), None);
+}
+
 /// What is so of one node, wherever the cell's work is.
 #[derive(Clone, Copy)]
 struct Machine {

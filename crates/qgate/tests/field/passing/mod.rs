@@ -167,9 +167,9 @@ fn a_stop_logs_the_counts_and_a_returning_node_waits_for_an_open_connection() {
 
     let (laptop, oven, carrier) = site.connect_tool();
     site.rig.start(home);
-    eventually("the lead is at home", || (site.rig.wait_until_healthy() == home).then_some(()));
-    // An address follows the lead within this time.
-    std::thread::sleep(Duration::from_secs(2));
+    site.rig.wait_until_healthy();
+    // Its probation takes 5 s, and the address would then go home within another two.
+    std::thread::sleep(Duration::from_secs(7));
     assert_eq!(holder(&site.rig, OVEN), carrier);
     assert_carries(&laptop, &oven);
     drop((laptop, oven));

@@ -176,7 +176,7 @@ fn a_connection_whose_last_bytes_stay_in_the_old_node_is_closed() {
 /// The moves take CPU from nodes that are also taking over the stopped one's load.
 #[test]
 fn a_node_that_stops_spreads_its_moves_over_the_time_that_it_has() {
-    for (cells, span_ms) in [(6, 100..120), (21, 390..420), (42, 470..510)] {
+    for (cells, span_ms) in [(6, 100..120), (21, 390..420), (42, 810..850), (63, 870..910)] {
         let usual = Settings { floating_addresses: true, ..Settings::default() };
         let mut world = plant(Settings { cells, controllers_per_cell: 4, ..usual }, 0);
         world.run_for(ms(100));

@@ -5,14 +5,14 @@
 //!
 //! A node's peers may reach it while a firewall or a switch keeps the stations out. Only a move can
 //! show that, so a node whose new stations all fall silent gives their addresses back.
-//! So does a holder without stations whose peers hear a host ask for the address in vain.
 
 use std::time::Duration;
 
 use qgate_consensus::{CellKey, Consensus, Instant, PATIENCE, RETRY_GAP};
-use qgate_types::{Demand, Readiness};
+use qgate_types::Readiness;
 
 use super::Floating;
+use super::demand::Deafness;
 use super::silence::Silence;
 use crate::host::Host;
 use crate::placement::{NODES, NodeIndex, OWN, Seat, name_of};
@@ -21,14 +21,11 @@ use crate::wire::{Candidacy, Message};
 /// How long the holder looks for a moment at which to leave.
 const HEEDED_FOR: Duration = RETRY_GAP;
 /// How long the leader waits for that, and makes no other move in the cell.
-const AWAITED_FOR: Duration = HEEDED_FOR.saturating_mul(2);
+pub(super) const AWAITED_FOR: Duration = HEEDED_FOR.saturating_mul(2);
 /// An address that couldn't move is left alone for this long.
 const RETRIED_AFTER: Duration = RETRY_GAP.saturating_mul(10);
 /// A node that the stations didn't reach takes no connections for this long.
 const UNREACHED_FOR: Duration = Duration::from_secs(600);
-
-/// How long a holder may be out of touch with a host that its peers hear.
-const DEAF_FOR: Duration = Duration::from_secs(2);
 
 /// The latest recalls in the present epoch.
 #[derive(Default)]
@@ -37,8 +34,7 @@ pub(super) struct Recalls {
     made: Option<(Instant, NodeIndex)>,
     /// When it got one as the holder.
     got_at: Option<Instant>,
-    /// Since when its peers have heard a host ask for it that the holder isn't in touch with.
-    deaf_since: Option<Instant>,
+    pub(super) deafness: Option<Deafness>,
     /// All its stations are silent.
     pub(super) silence: Option<Silence>,
     /// The holder gives the address up at once. Its stations are cut off, so a reset serves them best.
@@ -96,39 +92,6 @@ impl Floating {
         if self.has_adopted && since >= coming.start && is_unreached(host) {
             self.recalls.is_abandoned = true;
         }
-    }
-
-    /// Gives the address up if the stations can reach only a peer.
-    pub(super) fn heed_demand(&mut self, host: &mut Host, consensus: &Consensus) {
-        let is_deaf = self.is_claimed()
-            && !self.recalls.is_abandoned
-            && self.standing.demand == Demand::None
-            && self.standing.readiness == Readiness::Ready
-            && self.own.stations.is_empty()
-            && self.is_sought_at_a_peer(host, consensus);
-        let since = self.recalls.deaf_since.take().unwrap_or(host.instant());
-        self.recalls.deaf_since = is_deaf.then_some(since);
-        // The nodes don't forget a question in the same instant, and one may have lost the last.
-        if is_deaf
-            && host.has_come(since + DEAF_FOR)
-            // A peer remembers the questions from before this node's return.
-            && self.is_sought_at_a_peer_of(Demand::MEMORY + PATIENCE, host, consensus)
-        {
-            self.abandon(host);
-        }
-    }
-
-    pub(super) fn is_sought_at_a_peer(&self, host: &Host, consensus: &Consensus) -> bool {
-        self.is_sought_at_a_peer_of(Duration::ZERO, host, consensus)
-    }
-
-    /// The same, at one that this node has been in touch with for `span`.
-    fn is_sought_at_a_peer_of(&self, span: Duration, host: &Host, consensus: &Consensus) -> bool {
-        let is_sought = |it: Candidacy| it.is_sought && it.is_fit();
-        consensus.present(host).any(|(it, _)| {
-            self.peers[it].candidacy.is_some_and(is_sought)
-                && host.link(consensus.peer_id(it)).liveness.alive_for(host.instant()) >= span
-        })
     }
 
     pub(super) fn abandon(&mut self, host: &mut Host) {
