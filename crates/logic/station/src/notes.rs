@@ -175,6 +175,11 @@ impl Session {
         (self.input.unnoted, self.input.noted_until) = (None, now);
     }
 
+    /// Whether a reply will acknowledge what it has read, and no frame waits for that.
+    pub fn awaits_only_replies(&self) -> bool {
+        self.outstanding() > 0 && !self.input.has_unsplit()
+    }
+
     /// Whether it has replies that are to leave now, and that no note has.
     pub fn has_unnoted_replies(&self) -> bool {
         let lacks = |it: &Unnoted| !it.is_framed || it.sendable < self.output.unsent.len();

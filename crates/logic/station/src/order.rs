@@ -109,8 +109,8 @@ pub struct ReleasedWrite<'a> {
     pub prompt_until: Instant,
     /// The verdict on its answer, if its station has left already.
     pub verdict: Option<Delivery>,
-    /// An heir of its connection may get it too.
-    pub is_noted: bool,
+    /// If an heir of its connection may get it too, when its station last showed that it sends here.
+    pub noted: Option<Instant>,
     /// If a former holder has had it logged, its index, and from when its station may soon give up.
     pub logged: Option<(u64, Instant)>,
 }
@@ -332,7 +332,8 @@ impl Session {
             late_at,
             prompt_until,
             verdict: write.verdict,
-            is_noted: arrival.instant < self.input.noted_until,
+            noted: (arrival.instant < self.input.noted_until)
+                .then(|| self.freshness.proof().earliest_sending(came_at)),
             logged: self.input.legacy.as_ref().and_then(|it| {
                 Some((it.index_of(header.number)?, it.heard_at + self.freshness.proof().limit()))
             }),

@@ -141,7 +141,8 @@ impl Session {
     pub fn wants_read(&self) -> bool {
         self.input.is_readable()
             && self.outstanding() + self.ring.count(Phase::Answered) < OUTSTANDING_MAX
-            && !self.must_send()
+            // Replies that only await their note show no slow station.
+            && (!self.must_send() || self.input.unnoted.is_some() && self.unsent_bytes() == 0)
     }
 
     /// Reads no more. The session is finished when its last reply is out.

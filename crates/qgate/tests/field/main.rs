@@ -9,7 +9,6 @@ mod commands;
 mod frames;
 mod handover;
 mod health;
-mod keeping;
 mod limits;
 mod losses;
 mod names;

@@ -4,7 +4,7 @@
 //! posts its notes, sends the peers' packets, and only then lets those go. Nothing waits for a peer, and
 //! nothing here is needed for a right answer. An heir whose notes lack something finds that out, and resets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Instant, Journal, PeerId, Sessions};
@@ -19,6 +19,8 @@ use super::{Network, Stations};
 const BEGINNINGS_MAX: usize = 8;
 /// The notes begin anew this often, since an heir works out the socket's clock from the first.
 const RENEWAL_GAP: Duration = MEMORY;
+/// An heir gets a request that is unnoted only when its station repeats it, some 200 ms later.
+const NOTE_WAIT: Duration = Duration::from_micros(2500);
 /// How often a reset that waits is looked at.
 const LOOK_GAP: Duration = Duration::from_millis(5);
 
@@ -30,6 +32,8 @@ pub(super) struct Keeping {
     to_begin: Vec<u64>,
     to_note: Vec<u64>,
     to_allow: Vec<u64>,
+    /// Those whose requests wait to share a note with their replies, each with the end of that wait.
+    waiting: VecDeque<(Instant, u64)>,
     /// Those that are to be reset unless they turn out to have an heir, and until when that is awaited.
     to_reset: Vec<(u64, Instant)>,
     pub(super) unsettled: Vec<Unsettled>,
@@ -45,6 +49,8 @@ pub(super) struct Guard {
     read_end: u32,
     renew_at: Option<Instant>,
     is_listed: bool,
+    /// When the requests that it has read must be noted, unless a reply takes them along.
+    note_by: Option<Instant>,
 }
 
 impl Keeping {
@@ -58,12 +64,13 @@ impl Keeping {
 impl<N: Network> Stations<N> {
     /// When there is next something to do for a kept connection.
     pub(crate) fn keeping_due_at(&self) -> Instant {
-        let Keeping { to_begin, to_note, to_reset, unsettled, .. } = &self.keeping;
+        let Keeping { to_begin, to_note, waiting, to_reset, unsettled, .. } = &self.keeping;
         if !(to_begin.is_empty() && to_note.is_empty()) {
             return self.now;
         }
         let reset_at = (!to_reset.is_empty()).then_some(self.now + LOOK_GAP);
-        unsettled.iter().map(|it| it.look_at).chain(reset_at).min().unwrap_or(Instant::NEVER)
+        let others = reset_at.into_iter().chain(waiting.front().map(|it| it.0));
+        unsettled.iter().map(|it| it.look_at).chain(others).min().unwrap_or(Instant::NEVER)
     }
 
     /// Begins, renews or ends a connection's notes, as is due. Call it at each sweep, so that a connection
@@ -115,10 +122,13 @@ impl<N: Network> Stations<N> {
         }
     }
 
-    /// Frames the replies of the guarded connections, and posts all that is new of them.
-    pub(crate) fn post_notes(&mut self, engine: &mut Engine<impl Journal>) {
-        if self.keeping.count == 0 && self.keeping.to_begin.is_empty() {
-            self.keeping.has_posted = false;
+    /// Frames the replies of the guarded connections, and posts all that is new of them. The replies that
+    /// come after a turn's packets wait for the next turn's, unless those had no notes.
+    pub(crate) fn post_notes(&mut self, engine: &mut Engine<impl Journal>, follows_packets: bool) {
+        if std::mem::take(&mut self.keeping.has_posted) && follows_packets {
+            return;
+        } else if self.keeping.count == 0 && self.keeping.to_begin.is_empty() {
+            self.keeping.waiting.clear();
             return self.keeping.to_note.clear();
         }
         self.network.beat(engine.incarnation());
@@ -129,18 +139,32 @@ impl<N: Network> Stations<N> {
         for id in engine.peek_sessions().queued() {
             self.slot_of(id).into_iter().for_each(|slot| self.list_for_note(slot));
         }
-        self.keeping.has_posted = !self.keeping.to_note.is_empty();
+        self.end_waits();
         while let Some(id) = self.keeping.to_note.pop() {
             let Some(slot) = self.slot_of(id) else { continue };
             let Endpoint { guard: Some(guard), socket, .. } = &mut self.endpoints[slot] else {
                 continue;
             };
+            // A reply mostly follows well before the kernel would acknowledge its request.
+            let session = &engine.peek_sessions()[id];
+            if !session.must_send()
+                && session.awaits_only_replies()
+                && guard.note_by.is_none_or(|at| self.now < at)
+            {
+                let due_at = self.now + NOTE_WAIT.min(session.timing().wire_margin() / 2);
+                self.keeping.waiting.extend(guard.note_by.is_none().then_some((due_at, id)));
+                (guard.note_by, guard.is_listed) = (guard.note_by.or(Some(due_at)), false);
+                continue;
+            }
+            self.keeping.has_posted = true;
             let read = engine.note(self.now, id, socket);
             (guard.read_end, guard.is_listed) = (guard.read_end.wrapping_add(read as u32), false);
+            guard.note_by = None;
             self.keeping.to_allow.extend((read > 0).then_some(id));
             self.report_verdicts(engine, id);
             self.schedule_write(engine.sessions(), slot);
         }
+        self.end_waits();
     }
 
     /// Whether the last call may have posted any.
@@ -219,6 +243,21 @@ impl<N: Network> Stations<N> {
         }
     }
 
+    /// Lists those that have waited long enough, and forgets the first that have been noted.
+    fn end_waits(&mut self) {
+        while let Some(&(due_at, id)) = self.keeping.waiting.front() {
+            let waits = |&slot: &usize| {
+                self.endpoints[slot].guard.as_ref().is_some_and(|it| it.note_by == Some(due_at))
+            };
+            match self.slot_of(id).filter(waits) {
+                Some(_) if self.now < due_at => return,
+                Some(slot) => self.list_for_note(slot),
+                None => {}
+            }
+            self.keeping.waiting.pop_front();
+        }
+    }
+
     fn is_to_be_kept(&self, it: &Endpoint<N>, session: &Session) -> bool {
         // One whose reset waits must stay unseen.
         it.guard.is_some() && (it.flow == Flow::Shut || it.identity.is_none())
@@ -245,7 +284,8 @@ impl<N: Network> Stations<N> {
         let at = it.socket.instant();
         let Ok(state) = self.network.guard(&mut it.socket) else { return };
         let (read_end, renew_at) = (state.sequences[0], Some(at + RENEWAL_GAP));
-        let former = it.guard.replace(Guard { epoch, read_end, renew_at, is_listed: false });
+        let former =
+            it.guard.replace(Guard { epoch, read_end, renew_at, is_listed: false, note_by: None });
         self.keeping.count += usize::from(former.is_none());
         let note = engine.sessions()[id].begin_notes(at, state);
         engine.begin_notes(id, epoch, note);

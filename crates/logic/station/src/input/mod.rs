@@ -163,7 +163,7 @@ impl Input {
     }
 
     /// Whether bytes have left the socket that have not been handed on.
-    fn has_unsplit(&self) -> bool {
+    pub(crate) fn has_unsplit(&self) -> bool {
         !self.partial.is_empty() || self.held_since().is_some()
     }
 

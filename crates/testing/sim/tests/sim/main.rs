@@ -12,6 +12,7 @@ mod failover;
 mod halls;
 mod handover;
 mod health;
+mod kept;
 mod lapses;
 mod late_answers;
 mod model;

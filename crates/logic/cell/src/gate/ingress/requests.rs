@@ -165,9 +165,10 @@ impl Ingress {
                 return local;
             }
             Some(Release::Write(mut write)) => {
-                // By then the station has gone to any heir.
-                write.is_noted &=
-                    self.stranded_since.is_none_or(|at| write.arrival.instant < at + PATIENCE);
+                // By then its station would have gone to any heir.
+                write
+                    .noted
+                    .take_if(|it| self.stranded_since.is_some_and(|at| *it >= at + PATIENCE));
                 let logged = write.logged;
                 let entry = EntryId { connection: id, number: write.header.number };
                 let room = (&mut host.spare_writes, &mut host.buffers[0]);
@@ -217,7 +218,7 @@ impl Ingress {
         let sweep_at = Instant(now.0 + u64::from(self.agenda.swept_at < now));
         Outlook {
             now,
-            timing: Timing { poll_gap, ..config.timing() },
+            timing: Timing { deadline: config.deadline, poll_gap },
             timeout: config.timeout,
             transit_max: config.transit_max,
             is_stranded: self.stranded_since.is_some() || !self.route().has_leader(),
@@ -251,7 +252,7 @@ impl Ingress {
                 };
                 let message =
                     if is_lasting { Message::LastingPoll(poll) } else { Message::Poll(poll) };
-                host.link_mut(consensus.peer_id(leader)).post_poll(self.cell, &message);
+                host.link_mut(consensus.peer_id(leader)).post(self.cell, &message);
                 false
             }
             Route::Leader { peer: None, term } => consensus.is_open_in(term),
