@@ -10,8 +10,7 @@
 //! take on so many fewer.
 //!
 //! A deferred poll is never dropped for the loop's sake. Its station waits for it, and so slows down
-//! until the loop keeps up. Only a station that doesn't wait has further polls refused, and only when
-//! deferring has failed. Hosts take turns, and so do each host's ports, so a flood delays others by
+//! until the loop keeps up. Hosts take turns, and so do each host's ports, so a flood delays others by
 //! one connection at a time.
 
 use std::cmp::Reverse;
@@ -42,11 +41,7 @@ const PRESSED_PERCENT: u32 = 50;
 /// It's overloaded once reads have waited twice as long as a late one for this many. A burst or a
 /// failover is over sooner.
 const OVERLOADED_PERCENT: u32 = 275;
-/// Deferring has failed when turns with hardly a poll have taken twice their time for this many.
-const SWAMPED_PERCENT: u32 = 50;
-/// The most requests that the Modbus messaging guide lets a station keep open.
-const OPEN_POLLS_MAX: usize = 16;
-/// No longer time is remembered of any.
+/// No longer time is remembered of either.
 const REMEMBERED_PERCENT: u32 = 375;
 
 /// A connection's host and port.
@@ -77,8 +72,6 @@ pub struct Intake {
     pressure: Duration,
     /// The same, for reads that are late although polls give way.
     lateness: Duration,
-    /// The same, for turns that are long although polls give way.
-    strain: Duration,
 }
 
 /// A queue that holds each connection once.
@@ -124,7 +117,6 @@ impl Intake {
             turn: Turn { began: now, ..Turn::default() },
             pressure: Duration::ZERO,
             lateness: Duration::ZERO,
-            strain: Duration::ZERO,
         }
     }
 
@@ -170,8 +162,6 @@ impl Intake {
         };
         self.pressure = follow(self.pressure, last.has_left_work || self.is_late(wait));
         self.lateness = follow(self.lateness, self.is_late(wait / 2));
-        let is_long = last.has_left_work && passed > self.percent * (2 * TURN_PERCENT);
-        self.strain = follow(self.strain, is_long && self.quota < COUNTED_PER_CONNECTION as f32);
         self.excess = (self.excess + last.polls as f32 - self.quota).max(0.0);
         // Only a turn that the next has followed at once shows how long its work took.
         if last.has_left_work {
@@ -215,12 +205,6 @@ impl Intake {
     /// Whether the polls of the next read may go on. Otherwise [defer](Self::defer) them.
     pub fn takes_polls(&self) -> bool {
         self.turn.polls as f32 + self.excess < self.quota
-    }
-
-    /// Whether to refuse a poll whose connection has so many `open`. That station doesn't slow down
-    /// when its polls are deferred, and their growing queue would take the writes' time.
-    pub fn refuses_poll(&self, open: usize) -> bool {
-        open >= OPEN_POLLS_MAX && self.strain >= self.percent * SWAMPED_PERCENT
     }
 
     /// Notes how many requests a read has let go on, and the age of its newest, if any.

@@ -231,14 +231,3 @@ fn a_connection_waits_for_its_time_in_the_timetable_and_is_not_late_for_that() {
         assert!(!intake.is_pressed());
     }
 }
-
-#[test]
-fn a_poll_is_refused_only_if_deferring_has_failed_and_its_station_does_not_wait() {
-    for (poll_us, is_swamped) in [(400, false), (4_000, true)] {
-        let mut node = Polled::new(&[1_000]);
-        node.run(poll_us);
-        assert_eq!([15, 16].map(|open| node.intake.refuses_poll(open)), [false, is_swamped]);
-        node.run(20);
-        assert!(!node.intake.refuses_poll(16));
-    }
-}
