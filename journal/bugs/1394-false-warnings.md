@@ -21,4 +21,6 @@ The case `unattended_restart_blames_an_operator` showed the wording, and passes.
 None.
 
 ## Attempts
+Logging `maybe_late` wherever nothing proves the write missing was weighed, and not built. A stalled path never gives that proof, so nearly every write that really is late would get the weaker mark. Only `late` carries `overtaken`, and only it keeps a state from vouching for the value. So `maybe_late` must first get that flag, with all its readers, or a false warning would become a wrong answer.
+
 The case first looked in the chain's events, which word it rightly.
