@@ -33,7 +33,7 @@ Without notes it would have reset the station. Now it discards the segment, and 
 | Probe every 10 ms for a second after a takeover, as we had planned | The holder may return after an hour. By arithmetic, 1,000 connections would take 2.5 cores. |
 | Date a write by the proof only if it may be a repeat | Chosen. It may be one if a segment has come out of order, if some are known to be missing, or after 190 ms without a byte or a proof. |
 
-That lasts until the former holder has been back for a second, or its process has ended. All eight seeds pass with it. It trusts Linux's least time for a repeat, and leaves out the connections that are past the budget for probes.
+That lasts until a second after the former holder is surely back, or its process has ended. We first left out that second, and a holder that drew a write and then died had it run after 206 ms. All eight seeds pass with it. It trusts Linux's least time for a repeat, and leaves out the connections that are past the budget for probes.
 
 The simulator also showed a copy that was dated after the takeover, since its request had lain in a stalled cable. It ran 60 ms after its sending. A copy's date now counts only if it precedes the heir's proof.
 
@@ -67,4 +67,8 @@ The price is that a request which is in hand as its node fails is repeated after
 - **With one request open,** such a station can still get a garbled header, if the heir gives an exception and the former holder's longer answer follows it.
 - **A write that follows a takeover within a few milliseconds is dropped,** since the drain hasn't ended. A client that splits its frames lost one in 32 of 40 pauses and kills. We infer that cause, and didn't trace it.
 - **A write in doubt still costs pymodbus its retries,** which are held back. We didn't build exception 11 for them.
-- **The default stays `reset`.** A saturated flood loses writes with `keep` and none without.
+- **A withheld acknowledgement can still make a write late.** In one seed of 3,000, a frame came in two parts just as the notes began anew. The first part's acknowledgement left lowered and was never sent again, so Nagle's rule kept the rest for 120 ms unseen. In another, a write ran after 50.1 ms. We haven't tried either on real nodes.
+- **The default stays `reset`.** About one seed in 300 fails some checker, mostly on counters and stated waits. A saturated flood loses writes with `keep` and none without.
+
+## Faults on real nodes
+Two runs of `qgate plant faults` had 504 faults each, partitions included. No write ran late, twice or unlogged, and no answer was false. Each run once kept stations out for 2 s, so neither was clean. In the one that we looked at, the new leader failed to connect to a controller for the first second. We didn't explain the rest.

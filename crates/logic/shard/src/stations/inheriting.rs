@@ -12,6 +12,7 @@ use qgate_cell::{
 };
 use qgate_chain::SetpointNews;
 use qgate_station::{Position, Session, Socket};
+use qgate_types::RETRY_GAP;
 
 use super::endpoint::{Endpoint, Flow};
 use super::{Network, Stations};
@@ -74,7 +75,7 @@ impl<N: Network> Stations<N> {
             Ok(Some(slot)) => {
                 let it = &mut self.endpoints[slot];
                 it.flow = Flow::Unproved;
-                self.keeping.contested.insert(it.id, holder);
+                self.keeping.contested.insert(it.id, (holder, now.instant + RETRY_GAP));
                 let ends_at = heard_at + engine.sessions()[it.id].freshness.proof().limit();
                 let takeover = Some(Box::new(Takeover {
                     state,

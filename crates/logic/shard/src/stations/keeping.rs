@@ -37,8 +37,8 @@ pub(super) struct Keeping {
     /// Those that are to be reset unless they turn out to have an heir, and until when that is awaited.
     to_reset: Vec<(u64, Instant)>,
     pub(super) unsettled: Vec<Unsettled>,
-    /// The inherited ones whose former holders may yet draw their packets.
-    pub(super) contested: BTreeMap<u64, PeerId>,
+    /// The inherited ones whose former holders may draw their packets, and the earliest end of that.
+    pub(super) contested: BTreeMap<u64, (PeerId, Instant)>,
     has_posted: bool,
 }
 
@@ -77,10 +77,14 @@ impl<N: Network> Stations<N> {
     /// which lasts for one request costs nothing.
     pub(super) fn review_keeping(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
         let it = &self.endpoints[slot];
-        let is_over = |&holder: &PeerId| !engine.may_draw_stations(self.now, holder);
-        if self.keeping.contested.get(&it.id).is_some_and(is_over) {
-            self.keeping.contested.remove(&it.id);
-            engine.sessions()[it.id].freshness.end_contest();
+        if let Some((holder, until)) = self.keeping.contested.get_mut(&it.id) {
+            // What it has drawn is repeated later, even if it has ended meanwhile.
+            if engine.may_draw_stations(self.now, *holder) {
+                *until = self.now + RETRY_GAP;
+            } else if self.now >= *until {
+                self.keeping.contested.remove(&it.id);
+                engine.sessions()[it.id].freshness.end_contest();
+            }
         }
         let session = &engine.peek_sessions()[it.id];
         if session.freshness.proof().held_since().is_some() {
