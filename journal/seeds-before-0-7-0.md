@@ -3,7 +3,21 @@
 On commit e9c11fd5, 28 of the 330,000 seeds from 920000000 on had failed, and nobody had traced them. [An earlier run](seeds-after-the-move.md) had left its checkers as they were. At one failure in 5,000 seeds, a real one could hide among the rest.
 A model traced them all on that commit, and then ran fresh seeds on the newer ones.
 
-**Two of their causes were faults of the product.** One is a wrong answer, [bug 2700](bugs/2700-restarted-leader-forgets-exception-10.md), and one wastes memory, [bug 2701](bugs/2701-idle-connection-keeps-its-last-burst.md). The fresh seeds then found a false receipt, [bug 2702](bugs/2702-timeout-passes-for-a-brief-connection.md).
+**Two of their causes were faults of the product.** One is a wrong answer, [bug 2700](bugs/2700-restarted-leader-forgets-exception-10.md), and one wastes memory, [bug 2701](bugs/2701-idle-connection-keeps-its-last-burst.md). The fresh seeds then found two false receipts, [bug 2702](bugs/2702-timeout-passes-for-a-brief-connection.md) and [bug 2703](bugs/2703-reset-at-the-timeout-earns-a-receipt.md).
+
+## The count
+**The aim of a million fresh seeds was missed.** Six threads at the lowest priority on a full machine ran 343,400, and no one commit had more than 99,000.
+
+| commit | first seed | seeds without `--keep` | failed | with `--keep` | failed |
+| --- | --- | --- | --- | --- | --- |
+| e9c11fd5, with its old checkers | 930000000 | 43,200 | 18 | | |
+| The same, with most changes to the checkers | 931000000 | 99,000 | 3 | | |
+| 998ec6ca | 932010000 | 58,800 | 11 | 3,000 | 113 |
+| d01500b2, or just before | 933000000 | 44,800 | 1 | | |
+| 7b56bdc7 | 934000000 | 53,950 | 5 | 3,000 | 5 |
+| 38ee957e | 935100000 | 33,650 | 1 | 4,000 | 10 |
+
+Each failure without `--keep` is of a kind in the table below. Four more at 998ec6ca than it lists had the last writes `held`, as the first fix for bug 2700 did. The failures with `--keep` were left to the work on kept connections, which was under way.
 
 ## The method
 A change to a checker leaves a seed's course alone. So each verdict below was tried: with the change, that very seed passes all checkers, including those that its first failure had kept from judging it. The seeds of the earlier run still took their old courses, and were tried too.
@@ -37,8 +51,10 @@ The numbers of 14 of the 28 were lost. They had failed `FlushedFirst`, `RightRep
 | `--slow` 930017303 and eight more | `Progress` | The run's last writes went one at a time, even to different controllers, so the test itself took up to 1 s of its 2.5. In the seed that was read, a hold took 0.9 s more, and the probes of two devices 0.5 s each. | The last writes go to all controllers at once. The limit is the same. This changes a seed's course. |
 | 934002559 at 7b56bdc7 | `TrueReceipts` | A station's timeout of 101 ms passed for a reset within 100 ms of connecting. | The product, bug 2702 |
 | `--no-ids` 934016375 at 7b56bdc7 | `RightReplies` | Two disks had failed, and the cell waited for its operator. A lone node doesn't poll a line without ids, as P5 says. | Excused while nothing commits before a loss is accepted. |
+| `--lossy` 934043972 at 7b56bdc7 | `OnlyRepeatsHeldBack` | A retry lay for 77 ms in a held link, and was logged as `duplicate` after its first try's drop. It was too late to run anyway. We infer that the link had made its connection seem older than that drop. | None yet. The excuse of 920257462 would fit, but covers only an original that has run. |
 | `--slow` 934010531 at 7b56bdc7 | `Progress` | Writes were served after 2.7 s. A hold took 1 s, and then 12 probes took a scan of 75 ms each. | None. Each step is by the manual, and the limit stays. |
-| `--fuzz` 934009458 at 7b56bdc7 | A panic | An altered term overflowed in that day's code for carried connections. | Passed on to that work. |
+| `--fuzz` 934009458 at 7b56bdc7 | A panic | An altered term overflowed in that day's code for carried connections. | The product, in that work |
+| `--repeats` 935124700 at 38ee957e | `RunsOnce` | A reset at the station's very timeout earned `closed`. | The product, bug 2703 |
 
 The earlier entry blamed `scrap_replaced` for an `Accounted` failure. It was left alone: the checker already excuses a process that is switched off after its successor has started, and no seed has shown otherwise since.
 The second step of `--lossy` 501323 has not come up again either, and has no excuse.

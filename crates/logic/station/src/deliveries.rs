@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_types::{Carrier, DATAGRAM_AGE_MAX, DELAY_MAX, Delivery, Instant, TIMEOUT_MIN};
+use qgate_types::{Carrier, DATAGRAM_AGE_MAX, DELAY_MAX, Delivery, Instant, TIMEOUT_MIN, drift};
 
 use crate::entry::{FrameEntry, FrameState, Phase, SentAnswer, Unjudged};
 use crate::ring::FrameRing;
@@ -307,7 +307,13 @@ impl DeliveryEvidence {
         self.handle_state(ring, socket, &state);
         let Some(verdict) = self.reset else { return };
         let now = socket.instant();
-        let was_read = ring.newest_sent().map(|it| ring[it].sent()).is_some_and(|(it, write)| {
+        // A timeout brings its reset at that very moment, and its station's clock may run faster.
+        let is_before_timeout = |entry: &FrameEntry| {
+            let given_up_at = entry.sent().1.given_up_at;
+            now + drift(given_up_at.since(entry.came_from)) < given_up_at
+        };
+        let was_read = ring.newest_sent().is_some_and(|place| {
+            let (it, write) = ring[place].sent();
             // The timeout of a request without a reply may have caused that reset, unless the station
             // had sat it out.
             let may_wait = self.is_pipeline || write.runs_once;
@@ -315,11 +321,12 @@ impl DeliveryEvidence {
                 && !ring.has_awaited()
                 && !(self.unreplied > 0 && may_wait)
                 && it.bytes.start <= state.bytes_acknowledged
-                && now < write.given_up_at.min(it.answered_at + TIMEOUT_MIN)
+                && now < it.answered_at + TIMEOUT_MIN
+                && is_before_timeout(&ring[place])
         });
         // A reset that no timely answer has drawn may end the wait of a station that had only half closed.
         let is_drawn = self.is_reset_drawn
-            && ring.first(Phase::Sent).is_some_and(|it| now < ring[it].sent().1.given_up_at);
+            && ring.first(Phase::Sent).is_some_and(|it| is_before_timeout(&ring[it]));
         if was_read {
             self.judge_all(ring, |_| verdict);
         } else if self.was_brief && (now < self.brief_until || is_drawn) {

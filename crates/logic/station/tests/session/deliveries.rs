@@ -261,7 +261,7 @@ fn nor_does_it_after_a_handover_or_if_that_write_s_answer_draws_a_reset() {
 /// The engine can't tell, since the pause may come after it has given the answer.
 #[test]
 fn nor_does_a_reset_if_a_pause_held_the_answer_up_past_a_timeout() {
-    for (pause, delivery) in [(490, Closed), (500, Undelivered)] {
+    for (pause, delivery) in [(490, Closed), (496, Undelivered), (500, Undelivered)] {
         let mut rig = Rig::new(SETTINGS);
         let write = rig.ask(&command(1, 1));
         let answer = Reply::Answer(write.pdu[..].into());
