@@ -60,8 +60,10 @@ That command then ran release builds without LTO on ten cores of their own, with
 | f1b7a7e5 | 36 | 146,274 | 3 | 0 | 0 | 38 ms |
 | f1b7a7e5 | 66 | 277,418 | 0 | 0 | 0 | 21 ms |
 | 1adb2c52 | 102 | 428,093 | 0 | 0 | 0 | 38 ms |
+| b37eca96 | 102 | 429,336 | 13 | 0 | 0 | 44 ms |
 
-The three were dropped as `leader_lost`, in two cells within 3 ms. Their leader was not the node that was stopping, and the third node took its place 25 ms later. So that leader's loop seems to have stood still, and nothing shows why. The 105 broken connections didn't come back, and stay untraced.
+The three were dropped as `leader_lost`, in two cells within 3 ms. Their leader was not the node that was stopping, and the third node took its place 25 ms later. So that leader's loop seems to have stood still, and nothing shows why. The 13 came in two bursts of under 40 ms, each across many cells and during a stop. The first was `late` and `no_quorum`, and the second `controller_busy`. The host took 1.3% of those cores' time in that run, against 0.5 and 0.06% in the two before, which suggests stalls of the machine and doesn't prove them.
+**So one run of 100 restarts met the aim, and the newest build's didn't.** The 105 broken connections didn't come back, and stay untraced.
 
 ### On starved cores
 Another model ran three release builds side by side on a machine with a load of 120 to 390, for 18 restarts at a third of that load. Only 0.6.0 had LTO. No promise was broken.
