@@ -70,11 +70,11 @@ At one legacy hall, a request took 52 to 53 µs with or without the timed readin
 | --- | --- | --- |
 | Scans on a tick, with one or two requests open, in one run each | none | none |
 | Polls triple for 2 s, with two open, in one run | none | **11.5%** |
-| One node down, with both kinds of address, in two runs of an early build on a busy machine | **0.68; 0.39%** | **32; 33%** |
+| One node down and only one loop on each other, with both kinds of address, in two runs of an early build on a busy machine | **0.68; 0.39%** | **32; 33%** |
 | The same with 0.6.0 | 0.006; 0% | 16; 21% |
 
 No scan lost a write without the timetable either, so the earlier 0.17% is still untraced, and the simulator's tests still allow 0.5%.
-With one node down, the two others used only 2.1 of their four cores under either program. We didn't find out why.
+The single loop was our mistake: `plant run` chooses the number of loops by its own cores, and it had only four. So those rows say nothing of two loops.
 
 ## What is left
 
