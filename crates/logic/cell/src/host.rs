@@ -78,7 +78,12 @@ impl Host {
     /// Sends the end of a request to the node where it arrived, which may be this one.
     pub(crate) fn reply(&mut self, cell: CellKey, requester: Requester, reply: &Message<'_>) {
         match requester.peer {
-            Some(peer) => self.link_mut(peer).reply(requester.origin.incarnation, cell, reply),
+            // In a later incarnation, the same sequence is another station's request.
+            Some(peer) if self.link(peer).incarnation() != Some(requester.origin.incarnation) => {}
+            Some(peer) if matches!(reply, Message::PollReply { .. }) => {
+                self.link_mut(peer).post_poll(cell, reply);
+            }
+            Some(peer) => self.link_mut(peer).post(cell, reply),
             None if requester.origin.incarnation == self.identity.incarnation => {
                 qgate_consensus::wire::put(&mut self.own_replies, reply);
             }

@@ -89,6 +89,8 @@ pub struct Gaps {
     pub turn: Duration,
     /// The [longest](qgate_types::Timing::poll_gap) that a poll or its answer waits to share a packet.
     pub poll: Duration,
+    /// The [longest](qgate_types::Timing::relay_gap) that they wait for a packet to a peer. A rest gathers them too.
+    pub relay: Duration,
     /// The longest that a flush waits for more writes. A long turn has gathered them already.
     pub flush: Duration,
     /// The least time from one flush to the next, however many writes wait.
@@ -155,8 +157,10 @@ impl Pace {
         let turn = if self.cores.is_shared() { gap.max(TURN_GAP_MIN.min(longest)) } else { gap };
         let timetable @ Timetable { period } = self.period.timetable();
         let flush_min = period / FLUSHES_PER_PERIOD;
+        let turn = turn.max(period / TURNS_PER_PERIOD);
         Gaps {
-            turn: turn.max(period / TURNS_PER_PERIOD),
+            turn,
+            relay: if turn.is_zero() { longest } else { Duration::ZERO },
             poll: (gap * TURNS_PER_POLL_GAP).max(period / 2),
             flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage).max(flush_min),
             flush_min,
@@ -219,6 +223,17 @@ mod tests {
             let Gaps { turn, poll, flush_min, timetable, .. } = pace.gaps(NOW + turn * 20);
             assert_eq!([turn, poll, flush_min, timetable.period].map(|it| it.as_micros()), micros);
         }
+    }
+
+    #[test]
+    fn relayed_polls_wait_only_if_requests_overlap_and_the_loop_takes_no_rest() {
+        let relay_gaps = [(2, 0.0), (1, 0.0), (2, 0.5)].map(|(busy, others)| {
+            let mut pace = Pace::new(Duration::from_millis(50));
+            pace.handle_busy(NOW, busy);
+            pace.handle_cores(CoreUse { others, idle: 0.0 });
+            pace.gaps(NOW).relay.as_millis()
+        });
+        assert_eq!(relay_gaps, [2, 0, 0]);
     }
 
     #[test]

@@ -34,13 +34,15 @@ pub struct Timing {
     pub deadline: Duration,
     /// The longest that a poll, or its answer, waits for others to share its packet.
     pub poll_gap: Duration,
+    /// Up to so long after a write's packet to a peer, they wait to go along with the next.
+    pub relay_gap: Duration,
 }
 
 impl Timing {
     /// The times under `deadline`, with no gap for polls.
     #[inline]
     pub fn new(deadline: Duration) -> Self {
-        Self { deadline, poll_gap: Duration::ZERO }
+        Self { deadline, poll_gap: Duration::ZERO, relay_gap: Duration::ZERO }
     }
 
     /// When the polls and answers that have gathered by `now` leave. All of a node's leave together,

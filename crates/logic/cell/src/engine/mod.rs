@@ -66,9 +66,9 @@ impl<J: Journal> Engine<J> {
         self.host.base.timing
     }
 
-    /// Sets [`Timing::poll_gap`], which the caller fits to its load.
-    pub fn set_poll_gap(&mut self, gap: Duration) {
-        self.host.base.timing.poll_gap = gap;
+    /// Sets [`Timing::poll_gap`] and [`Timing::relay_gap`], which the caller fits to its load.
+    pub fn set_gaps(&mut self, poll_gap: Duration, relay_gap: Duration) {
+        self.host.base.timing = Timing { poll_gap, relay_gap, ..self.host.base.timing };
     }
 
     /// The journal, for the caller to flush.

@@ -57,8 +57,12 @@ pub struct Link {
     losses: Losses,
     /// It goes before whatever the listed cells have to say.
     outbox: Outbox,
-    /// Something waiting is on a write's or a poll's path, and can't wait for the beat.
+    /// Something waiting can't wait for the beat.
     urgent: bool,
+    /// When the last packet of that kind left.
+    urgent_at: Instant,
+    /// A poll or its answer waits for the next.
+    has_polls: bool,
     sent_at: Instant,
     serial: u64,
     position: u64,
@@ -97,6 +101,8 @@ impl Link {
             losses: Losses::default(),
             outbox: Outbox::default(),
             urgent: true,
+            urgent_at: Instant::default(),
+            has_polls: false,
             sent_at: Instant::default(),
             serial: 0,
             position: 0,
@@ -218,17 +224,15 @@ impl Link {
         self.post_item(Priority::Lazy, &LinkMessage::Name(cell.number, cell.id));
     }
 
-    /// Posts the end of a request that the peer relayed in this `incarnation`. In a later one, the
-    /// same sequence is another station's request.
-    pub fn reply(&mut self, incarnation: u64, cell: CellKey, message: &impl Serialize) {
-        if self.incarnation() == Some(incarnation) {
-            self.post(cell, message);
-        }
-    }
-
     /// Has a message sent at once.
     pub fn post(&mut self, cell: CellKey, message: &impl Serialize) {
         wire::put_message(self.outbox(Priority::Urgent), cell, message);
+    }
+
+    /// Has a poll or its answer sent [soon](Timing::relay_gap).
+    pub fn post_poll(&mut self, cell: CellKey, message: &impl Serialize) {
+        wire::put_message(self.outbox(Priority::Lazy), cell, message);
+        self.has_polls = true;
     }
 
     /// Where to add whole items that are to be sent with this priority.
@@ -260,13 +264,14 @@ impl Link {
 
     /// Whether something waits that can't wait for the beat.
     pub fn is_urgent(&self) -> bool {
-        self.urgent
+        self.urgent || self.has_polls
     }
 
     /// When to send the next packet.
     pub fn due_at(&self, timing: &Timing) -> Instant {
         let is_due = self.urgent || self.outbox.has_full_piece();
-        self.sent_at + if is_due { Duration::ZERO } else { timing.beat() }
+        let due_at = self.sent_at + if is_due { Duration::ZERO } else { timing.beat() };
+        if self.has_polls { due_at.min(self.urgent_at + timing.relay_gap) } else { due_at }
     }
 
     /// Writes a packet's header and posted messages, and says whether more messages may follow.
@@ -285,13 +290,16 @@ impl Link {
         let is_empty = self.outbox.take_piece(out);
         self.position += 1;
         self.sent_at = now;
-        self.urgent = !is_empty;
+        self.urgent_at = if self.urgent { now } else { self.urgent_at };
+        (self.urgent, self.has_polls) = (!is_empty, false);
         is_empty && self.remote.is_some()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qgate_types::CellId;
+
     use super::*;
 
     fn packet(from: &mut Link) -> Header {
@@ -302,6 +310,22 @@ mod tests {
 
     fn accepts(to: &mut Link, header: Header) -> bool {
         to.receive(Instant(0), &Timing::new(Duration::from_millis(50)), &header).is_accepted
+    }
+
+    #[test]
+    fn a_poll_waits_for_a_packet_only_just_after_an_urgent_one() {
+        let (ms, cell) =
+            (Duration::from_millis(1), CellKey { id: CellId(1), number: CellNumber(0) });
+        let timing = Timing { relay_gap: 2 * ms, ..Timing::new(50 * ms) };
+        let (mut link, start) = (Link::new("b", 1), Instant(0) + 100 * ms);
+        link.start_packet(start, &mut Vec::new());
+        link.post_poll(cell, &());
+        assert_eq!(link.due_at(&timing), start + 2 * ms);
+        assert_eq!(link.due_at(&Timing::new(50 * ms)), start);
+        link.start_packet(start + 2 * ms, &mut Vec::new());
+        assert_eq!(link.due_at(&timing), start + 2 * ms + timing.beat());
+        link.post_poll(cell, &());
+        assert_eq!(link.due_at(&timing), start + 2 * ms);
     }
 
     #[test]

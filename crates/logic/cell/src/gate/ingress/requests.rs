@@ -218,7 +218,7 @@ impl Ingress {
         let sweep_at = Instant(now.0 + u64::from(self.agenda.swept_at < now));
         Outlook {
             now,
-            timing: Timing { deadline: config.deadline, poll_gap },
+            timing: Timing { poll_gap, ..config.timing() },
             timeout: config.timeout,
             transit_max: config.transit_max,
             is_stranded: self.stranded_since.is_some() || !self.route().has_leader(),
@@ -252,7 +252,7 @@ impl Ingress {
                 };
                 let message =
                     if is_lasting { Message::LastingPoll(poll) } else { Message::Poll(poll) };
-                host.link_mut(consensus.peer_id(leader)).post(self.cell, &message);
+                host.link_mut(consensus.peer_id(leader)).post_poll(self.cell, &message);
                 false
             }
             Route::Leader { peer: None, term } => consensus.is_open_in(term),
