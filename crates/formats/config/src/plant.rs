@@ -46,8 +46,8 @@ pub struct Plant {
     /// What becomes of a station's connection to a floating address when its node fails.
     ///
     /// With `"keep"`, a stock client sees a short delay in place of a broken connection. It is off by
-    /// default until long runs of faults show that it lets no write run late. Turn it on for stations
-    /// that are slow to connect again. See `journal/kept-connections-in-the-kernel.md`.
+    /// default, since it costs a flood a tenth more CPU or above, and a saturated one some writes. Turn it
+    /// on for stations that are slow to connect again. See `journal/kept-connections-in-the-kernel.md`.
     pub on_failover: OnFailover,
     /// The key folder, relative to the plant file.
     ///

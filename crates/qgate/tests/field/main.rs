@@ -9,6 +9,7 @@ mod commands;
 mod frames;
 mod handover;
 mod health;
+mod keeping;
 mod limits;
 mod losses;
 mod names;

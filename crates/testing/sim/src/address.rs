@@ -282,6 +282,7 @@ impl World {
                 "a former holder draws the stations of {address:?} back for {span} ms"
             );
             self.announce(process, address);
+            self.env.history.drawn_back.push(self.env.now..self.env.now + ms(span));
             self.env.addresses.misled_until.insert(controller, self.env.now + ms(span));
         }
     }

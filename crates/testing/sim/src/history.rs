@@ -1,6 +1,6 @@
 //! What happened in a run, as seen from outside the engines. This is all that checkers read.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -51,6 +51,10 @@ pub struct History {
     pub faults: Vec<(Fault, Range<Time>)>,
     /// The spans in which an operator was moving the cell.
     pub moves: Vec<Range<Time>>,
+    /// Those in which stations sent to a former holder, because it had announced its address once more.
+    pub drawn_back: Vec<Range<Time>>,
+    /// The requests that both a holder and its heir have had.
+    pub shared_requests: BTreeSet<usize>,
     /// Every request, in the order sent.
     pub requests: Vec<Request>,
     /// Every connection of a station, in the order opened.
@@ -298,7 +302,11 @@ impl History {
     /// Whether any fault was in force in a span, or an operator was moving a cell or accepting a loss.
     pub fn is_disturbed(&self, span: Range<Time>) -> bool {
         let losses = self.cells.iter().flat_map(|cell| &cell.losses_accepted).map(|(_, it)| it);
-        self.moves.iter().chain(losses).any(|it| it.start <= span.end && span.start <= it.end)
+        self.moves
+            .iter()
+            .chain(&self.drawn_back)
+            .chain(losses)
+            .any(|it| it.start <= span.end && span.start <= it.end)
             || self.faults_in(span).next().is_some()
     }
 

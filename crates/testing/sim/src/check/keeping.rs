@@ -118,8 +118,12 @@ pub(super) fn survival(evidence: &Evidence<'_>) -> Finding {
                 && it.answer().is_none()
                 && (it.earlier < RECENT_IDS + 1 || history.tells_of_drops)
         };
+        // Nothing waits for a peer, so a reply can reach its station while its note is cut off.
+        let last_moment = during.start.saturating_sub(history.link_latency)..=during.start;
+        let has_outrun = connection.replies.iter().any(|it| last_moment.contains(&it.at));
         ensure!(
             !is_owed
+                || evidence.excuses("reset: a reply had outrun its note", number, has_outrun)
                 || evidence.excuses("reset: overload", number, history.may_overload)
                 || evidence.excuses(
                     "reset: an earlier request had had no answer",

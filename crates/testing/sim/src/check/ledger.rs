@@ -343,7 +343,8 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     let has_installed = history.processes.iter().any(|process| process.has_installed);
     let is_exact = history.processes.iter().all(|process| process.stop.is_none());
     // A former holder may have counted such a write as dropped, whatever its heir then made of it.
-    let left = notes_to_heirs(evidence).count() as u64;
+    let shared = history.shared_requests.iter().filter(|&&it| history.requests[it].is_write);
+    let left = (notes_to_heirs(evidence).count() + shared.count()) as u64;
     dropped = [dropped[0] + left, dropped[1].saturating_sub(left)];
     for (name, counted, [truth, owed], unsure) in [
         ("forwarded writes", counters().map(|it| it.forwarded).sum(), forwarded, doubts),

@@ -88,6 +88,11 @@ impl System<'_> {
         let Some(kept) = &mut self.env.connections[request.connection()].kept else { return true };
         let rank =
             |process| kept.ends.iter().rposition(|it| it.borrow().stream().process == process);
+        if rank(own) != rank(request.process)
+            && !self.env.history.connections[request.connection()].inheritances.is_empty()
+        {
+            self.env.history.shared_requests.insert(number);
+        }
         if request.taken && rank(own) < rank(request.process) {
             return false;
         }

@@ -1,10 +1,10 @@
 //! A fixed set of random runs.
 
 use qgate_chain::Record;
-use qgate_sim::check::Remark;
+use qgate_sim::check::{Promise, Remark};
 use qgate_sim::{
-    Failure, History, fuzz_seed, gateway_seed, healthy_seed, lossy_seed, repeat_seed, run_seed,
-    scan_seed, slow_seed,
+    Failure, History, fuzz_seed, gateway_seed, healthy_seed, keep_seed, lossy_seed, repeat_seed,
+    run_seed, scan_seed, slow_seed,
 };
 use rayon::prelude::*;
 
@@ -70,6 +70,27 @@ fn stations_that_repeat_and_retry_break_no_promise() {
         [""; 0],
         "`qgate-sim replay --repeats SEED` shows a run"
     );
+}
+
+#[test]
+fn connections_that_outlive_their_nodes_break_no_promise() {
+    assert_eq!(failures(150, keep_seed), [""; 0], "`qgate-sim replay --keep SEED` shows a run");
+}
+
+#[test]
+fn the_checkers_of_kept_connections_can_fail() {
+    let mut unseen = vec![Promise::KeptInTime, Promise::Survival];
+    for mut history in (0..150).map(|seed| keep_seed(seed, false).unwrap()) {
+        for it in history.connections.iter_mut().filter(|it| !it.inheritances.is_empty()) {
+            (it.broken_at, it.closed_at) = (Some(it.inheritances[0]), None);
+            it.departures.iter_mut().for_each(|at| *at = at.saturating_sub(history.deadline));
+        }
+        unseen.retain(|it| it.check(&history).is_ok());
+        if unseen.is_empty() {
+            return;
+        }
+    }
+    panic!("{unseen:?} saw nothing wrong");
 }
 
 #[test]
