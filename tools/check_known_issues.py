@@ -21,7 +21,7 @@ def numbers_of(line: str) -> set[int]:
 
 
 def items(text: str) -> list[str]:
-    return [line for line in text.splitlines() if line.startswith("- ")]
+    return [line.removesuffix(" |") for line in text.splitlines() if line.startswith(("- ", "| "))]
 
 
 def items_under(heading: str, page: str) -> list[str]:
