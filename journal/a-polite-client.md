@@ -69,6 +69,7 @@ A device that serves one request on a connection showed that by losing the secon
 | --- | --- |
 | Two probes on each leader's first connection | They would delay the first write after a failover by two scans, and a device that ignores the probe would hold it for a timeout. |
 | A probe ahead of the second request | A device that lacks register 0 would pass for such a device, and lose a drive's connection for it. |
+| Repeating the first poll at any device | At one that takes a second, a write came just behind the repeat and missed its deadline. The simulator's `planned_stop_of_the_leader_costs_no_slow_answer` showed that, so only a quick poll is repeated. |
 | **Repeat the first poll if nothing follows it in a second** | Chosen. That read is known to be answered, and no write has used the connection. |
 
 A write that comes sooner, or follows another write, can still be the lost one. So `doctor` now finds such a device with three pairs of reads, and names `reuse_connections = false`.

@@ -244,7 +244,7 @@ impl DeviceConnection {
         let had_noise = self.stray_bytes > 0;
         self.note_life(step, flight);
         self.shift.note_answer(step.profile, job, pdu);
-        self.plan_second_request(step.profile, job, pdu);
+        self.plan_second_request(step, flight, pdu);
         if job.is_probe() {
             step.profile.probe.note_own_answer(pdu);
         }

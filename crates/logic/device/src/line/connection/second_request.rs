@@ -7,8 +7,8 @@ use qgate_modbus::Exception;
 use qgate_types::Instant;
 
 use super::DeviceConnection;
-use crate::line::flight::Job;
-use crate::line::profile::Profile;
+use crate::line::flight::{Flight, Job};
+use crate::line::step::Step;
 use crate::line::timing::RETEST_AFTER;
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -24,8 +24,11 @@ pub(super) enum SecondRequest {
 }
 
 impl DeviceConnection {
-    pub(super) fn plan_second_request(&mut self, profile: &Profile, job: &Job, answer: &[u8]) {
+    pub(super) fn plan_second_request(&mut self, step: &Step<'_>, flight: &Flight, answer: &[u8]) {
+        let (profile, job) = (&step.profile, &flight.job);
         let settings = &profile.settings;
+        // A write that comes just behind the repeat must still have time.
+        let is_quick = 2 * step.now.since(flight.sent_at) <= step.timing().cutoff();
         let is_in_question = profile.reuse.is_untried()
             && profile.has_ids()
             && settings.reuse_connections
@@ -34,6 +37,7 @@ impl DeviceConnection {
         if let (Job::Poll(poll), 1, None) = (job, self.requests, Exception::of_reply(answer))
             && let Ok(pdu) = poll.pdu[..].try_into()
             && is_in_question
+            && is_quick
         {
             let (at, unit) = (self.active_at + RETEST_AFTER, poll.unit);
             self.second_request = SecondRequest::Due { at, unit, pdu };
