@@ -96,7 +96,10 @@ pub(crate) fn explain(error: &toml::de::Error) -> String {
     const WORDING: [(&str, &str); 13] = [
         ("unknown field", "unknown key"),
         ("unknown variant", "unknown choice"),
-        ("invalid type: map, expected a sequence", "this heading needs double brackets: [[...]]"),
+        (
+            "invalid type: map, expected a sequence",
+            "this must be a list; a heading needs double brackets, [[...]], and a value needs [...]",
+        ),
         ("invalid type: ", "found "),
         ("invalid value: ", "found "),
         ("invalid IP address syntax", "this is not an IP address; write one like \"10.0.1.1\""),

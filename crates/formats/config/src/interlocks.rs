@@ -6,8 +6,10 @@ use std::str::FromStr;
 use qgate_chain::{Following, Missing, Survey};
 use qgate_modbus::{Span, Table, Write};
 use qgate_tags::Bounds;
-use serde::{Deserialize, Serialize};
-use serde_with::{DeserializeFromStr, OneOrMany, SerializeDisplay, serde_as};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_with::{As, DeserializeFromStr, OneOrMany, Same, SerializeDisplay};
 
 use crate::check::{Checked, Section};
 use crate::limits::{INTERLOCK_RANGES_MAX, INTERLOCKED_MAX};
@@ -15,12 +17,14 @@ use crate::rules::parse_addresses;
 use crate::{Controller, Protocol};
 
 /// A start, and the setpoints that it needs.
-#[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
+#[serde(
+    deny_unknown_fields,
+    expecting = "an interlock like { start = \"holding 100\", after = \"holding 0-9\" }"
+)]
 pub struct Interlock {
     start: Addresses,
-    #[serde_as(as = "OneOrMany<_>")]
+    #[serde(serialize_with = "As::<OneOrMany<Same>>::serialize", deserialize_with = "one_or_list")]
     after: Vec<Addresses>,
 }
 
@@ -199,6 +203,27 @@ impl fmt::Display for Addresses {
         self.span.fmt(f)?;
         self.bounds.iter().try_for_each(|bounds| write!(f, " value {bounds}"))
     }
+}
+
+/// The library's own would bury a mistake among the errors of both spellings.
+fn one_or_list<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Addresses>, D::Error> {
+    struct Ranges;
+    impl<'de> Visitor<'de> for Ranges {
+        type Value = Vec<Addresses>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a range like \"holding 0-9\", or a list of them")
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+            text.parse().map(|it| vec![it]).map_err(E::custom)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<Self::Value, A::Error> {
+            Vec::deserialize(SeqAccessDeserializer::new(list))
+        }
+    }
+    from.deserialize_any(Ranges)
 }
 
 pub(crate) fn check(at: Section, controller: &Controller) -> Checked {

@@ -327,12 +327,14 @@ fn a_mistake_is_named() {
         ("holding 100", "[]", "name the setpoints"),
         ("holding 100", "\"holding 0-9999\"", "the limit is 4096 setpoints"),
         ("holding 100", "\"0-9\"", "is not a range of addresses"),
+        ("holding 100", "[\"coil 0\", \"input 3\"]", "nothing writes to input 3"),
+        ("holding 100", "5", "expected a range like"),
         ("coil 1 value 2", "\"holding 0\"", "a coil holds 0 to 1"),
         ("unit 300 coil 1", "\"holding 0\"", "is not a unit id"),
     ] {
         let error = parse(&format!("interlocks = [{{ start = \"{start}\", after = {after} }}]"));
         let error = error.unwrap_err();
-        assert!(error.contains(complaint), "{error}");
+        assert!(error.contains(complaint) && error.lines().count() == 1, "{error}");
         println!("{error}");
     }
 }
