@@ -74,6 +74,12 @@ pub enum Error {
         /// The tunnel's name.
         interface: String,
     },
+    /// The kernel goes on sending what a killed process has left in its sockets.
+    #[error(
+        "a dead node's write still waits in the kernel, and would reach its controller late without \
+         the fence. Try again once the kernel has given up, about 5 s after the controller's timeout_ms"
+    )]
+    HoldsWrite,
     /// The process and the kernel disagree about the time.
     #[error(
         "this process is in a time namespace that shifts the monotonic clock, so the kernel would \

@@ -10,7 +10,7 @@ use qgate_netlink::tc::{
 };
 use qgate_netlink::{Message, NLM_F_CREATE, NLM_F_DUMP, NLM_F_EXCL, NLM_F_REPLACE, Netlink};
 
-use crate::mark::TAG;
+use crate::mark::{TAG, TICK_BITS};
 use crate::{Error, program, sys};
 
 /// A fence that stands on an interface.
@@ -33,7 +33,14 @@ pub fn installed() -> Result<Vec<Installed>, Error> {
 
 /// Removes every fence in this network namespace, and lists them. The filters of kept connections
 /// go too. Running nodes put theirs back.
+///
+/// It refuses while the fence alone keeps the kernel from sending a dead node's write.
 pub fn remove() -> Result<Vec<Installed>, Error> {
+    let marks = qgate_netlink::marks_of_sending_orphans()
+        .map_err(Error::of("look for the writes that a dead node has left in the kernel"))?;
+    if marks.iter().any(|it| it >> TICK_BITS == TAG) {
+        return Err(Error::HoldsWrite);
+    }
     let netlink = Netlink::open().map_err(Error::of("open a netlink socket"))?;
     let fences = find(&netlink)?;
     for interface in hooked_interfaces(&netlink)? {

@@ -227,6 +227,43 @@ fn nodes_that_start_together_share_one_copy_and_one_command_removes_it() {
     assert!(!node.sh("tc qdisc show").contains("clsact"));
 }
 
+/// Bug 2880.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn the_fence_stays_until_the_kernel_has_given_up_a_dead_node_s_write() {
+    for address in [CONTROLLER, "fd00::2".parse().unwrap()] {
+        let (node, controller) = Host::pair();
+        raise(&node, address).unwrap();
+        let (mut near, _far) = connect(&node, &controller, address);
+        SockRef::from(&near).set_mark(Mark::until(now_ns()).bits()).unwrap();
+        near.write_all(b"w").unwrap();
+        drop(near);
+        assert!(matches!(node.run(remove), Err(Error::HoldsWrite)), "{address}");
+        assert_eq!(node.run(installed).unwrap().len(), 1);
+    }
+
+    let (node, controller) = Host::pair();
+    raise(&node, CONTROLLER).unwrap();
+    let [(mut held, mut far), (idle, _), (mut foreign, _)] =
+        [(); 3].map(|()| connect(&node, &controller, CONTROLLER));
+    controller.lose("meta l4proto tcp");
+    for socket in [&held, &idle] {
+        SockRef::from(socket).set_mark(Mark::until(now_ns()).bits()).unwrap();
+    }
+    SockRef::from(&held).set_tcp_user_timeout(Some(Duration::from_secs(1))).unwrap();
+    held.write_all(b"w").unwrap();
+    foreign.write_all(b"w").unwrap();
+    drop((held, idle, foreign));
+    let start = Instant::now();
+    while node.run(remove).is_err() {
+        assert!(start.elapsed() < Duration::from_secs(30), "the socket lives on");
+        sleep(Duration::from_millis(100));
+    }
+    controller.heal();
+    far.set_nonblocking(true).unwrap();
+    assert!(!matches!(far.read(&mut [0]), Ok(1)));
+}
+
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn removal_spares_other_filters() {
