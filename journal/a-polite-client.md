@@ -18,7 +18,7 @@ The hard part was the cell's shared port, which the next connection needs at onc
 | --- | --- | --- |
 | Linux lets a bound socket take over its own `TIME_WAIT` only if the connection had timestamps. | `SOCK_DESTROY` needs a recent kernel with an option. An injected reset fails under `tcp_rfc1337`. Waiting for the device's FIN would cost a write a whole scan. | Without timestamps, `TCP_LINGER2 = -1` has the kernel send a FIN, and a reset once that is acknowledged. The program reads the end of the stream first. |
 | lwIP ignores resets in `TIME_WAIT`, so a device that closed first would refuse the port for two minutes. | A check before closing leaves the case in which the FINs cross. | A connection that the device has closed is reset, and a socket filter passes only the acknowledgement of our own FIN. |
-| A kill can attach no filter. | A FIN would risk those two minutes. | A shared socket without timestamps keeps the linger. jsmodbus on a host with timestamps turned off still dies of a kill. |
+| A kill can attach no filter. | A FIN would risk those two minutes. | A shared socket keeps the linger, so jsmodbus behind a source address still dies of a kill. At first only one without timestamps kept it, which was [bug 2942](bugs/2942-killed-leader-keeps-the-shared-port.md). |
 | A FIN frees no slot while the program hangs, and a device with one request for each connection would use up this machine's ports at 470 a second. | | Those get the FIN and the reset too. |
 | A lost FIN leaves the slot taken. | Connecting from the same port at once resets a program that has yet to close. | The old port is used once a new one has been turned away. |
 

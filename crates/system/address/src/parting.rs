@@ -24,7 +24,7 @@ const RESET: u32 = 4;
 const FIN_WAIT: Duration = Duration::from_millis(20);
 
 /// Whether the kernel would keep this connection's port from the next, after an ordinary close.
-pub fn close_would_keep_port(socket: impl AsFd) -> bool {
+fn close_would_keep_port(socket: impl AsFd) -> bool {
     !state_and_options(socket).is_ok_and(|(_, options)| options & TCPI_OPT_TIMESTAMPS != 0)
 }
 

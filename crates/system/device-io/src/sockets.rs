@@ -37,8 +37,8 @@ const DIALLED: &str = "a line uses only the sockets that it has dialled";
 const HAS_OPTION: &str = "every TCP socket has this option";
 
 /// When their process dies, the kernel closes them in the ordinary way, and the fence goes on
-/// stopping late writes. It resets those that have carried a write without a fence, and those whose
-/// port a successor could otherwise not use.
+/// stopping late writes. It resets those that have carried a write without a fence, and those from
+/// the shared port, which an unanswered FIN would keep from the node's next process.
 pub struct TcpSockets {
     registry: Arc<Registry>,
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
@@ -336,7 +336,7 @@ impl Sockets for TcpSockets {
         let open = self.get_mut(id);
         open.is_established = open.stream.peer_addr().is_ok();
         let (is_established, error) = (open.is_established, open.stream.take_error()?);
-        if open.is_shared && is_established && qgate_address::close_would_keep_port(&open.stream) {
+        if open.is_shared && is_established {
             reset_on_close(&open.stream)?;
         }
         if open.is_shared && (is_established || error.is_some()) {

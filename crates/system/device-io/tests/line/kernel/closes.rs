@@ -66,20 +66,32 @@ fn a_hang_up_is_an_ordinary_close_and_leaves_the_shared_port_free() {
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn a_killed_node_s_connection_is_closed_in_the_ordinary_way() {
-    for is_shared in [false, true] {
-        let (node, controller) = Host::pair();
-        node.sh(&format!("{HOLD_SOURCE}; ip address add 10.0.0.9 dev lo"));
-        let (device, endings) = controller.run(telling_of_resets);
-        node.run(|| {
-            for _ in 0..2 {
-                let mut rig = Rig::new(device.address, |_| {});
-                rig.queue.source = is_shared.then(|| WriteSource::Shared(SOURCE.parse().unwrap()));
-                assert_eq!(rig.write(1), Fate::Answered);
-                drop(rig);
-                assert!(!was_reset(&endings));
-            }
-        });
-    }
+    let (node, controller) = Host::pair();
+    let (device, endings) = controller.run(telling_of_resets);
+    node.run(|| {
+        for _ in 0..2 {
+            let mut rig = Rig::new(device.address, |_| {});
+            assert_eq!(rig.write(1), Fate::Answered);
+            drop(rig);
+            assert!(!was_reset(&endings));
+        }
+    });
+}
+
+/// The answer to a FIN may go to the successor, and the kernel would then keep the port for seconds.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_killed_node_leaves_the_shared_port_free_though_it_hears_no_more_from_the_device() {
+    let (node, controller) = Host::pair();
+    node.sh(&format!("{HOLD_SOURCE}; ip address add 10.0.0.9 dev lo"));
+    let (device, _endings) = controller.run(telling_of_resets);
+    node.run(|| {
+        let mut rig = Rig::new(device.address, |_| {});
+        rig.queue.source = Some(WriteSource::Shared(SOURCE.parse().unwrap()));
+        assert_eq!(rig.write(1), Fate::Answered);
+        node.lose("meta l4proto tcp");
+    });
+    assert_eq!(node.sh("ss -Htan"), "");
 }
 
 #[test]
