@@ -366,6 +366,13 @@ impl World {
             }
             StationTcp::Probe => self.env.probe_station(connection),
             StationTcp::KeepAlive => self.env.keep_alive(connection),
+            // A stall may have grown longer since the segment went into the cable.
+            StationTcp::AtNode(node, _) | StationTcp::AtStation(node, _)
+                if let stall_end = self.env.network.cable_stalled_until[node]
+                    && self.env.now < stall_end =>
+            {
+                self.env.at(stall_end, Action::StationTcp(connection, event));
+            }
             StationTcp::AtNode(node, packet) => self.take_at_node(connection, node, &packet),
             StationTcp::AtStation(node, packet) => {
                 self.env.take_at_station(connection, node, &packet)

@@ -74,7 +74,10 @@ pub(super) fn left_to_heirs(evidence: &Evidence<'_>) -> HashSet<usize> {
         let is_quoted = |&number: &usize| {
             let it = &history.requests[number];
             let start = String::from_iter(it.pdu.iter().take(12).map(|byte| format!("{byte:02x}")));
-            text.contains(&format!("from {} to", it.source)) && text.contains(&format!("({start}"))
+            let can_be_kept = !history.connections[it.connection()].departures.is_empty();
+            can_be_kept
+                && text.contains(&format!("from {} to", it.source))
+                && text.contains(&format!("({start}"))
         };
         let unlogged = (0..history.requests.len()).filter(|&it| {
             history.requests[it].taken && evidence.places[it].is_empty() && !quoted.contains(&it)

@@ -105,3 +105,16 @@ fn a_station_that_has_had_a_reply_which_the_notes_lack_is_reset() {
         assert!(connection.broken_at.is_some_and(|at| at < connection.inheritances[0] + ms(20)));
     }
 }
+
+#[test]
+fn a_segment_waits_in_a_stalled_cable_until_the_last_stall_has_ended() {
+    for (_, mut world) in cells(2) {
+        world.inject(Fault::StallCable(A), ms(5));
+        let write = world.write_floating(0).unwrap();
+        world.run_for(ms(1));
+        world.inject(Fault::StallCable(A), ms(11));
+        world.run_for(ms(100));
+        let history = passes(world);
+        assert_eq!(history.requests[write].arrived - history.requests[write].sent, ms(12));
+    }
+}
