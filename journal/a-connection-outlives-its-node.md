@@ -61,14 +61,15 @@ The price is that a request which is in hand as its node fails is repeated after
 - A deep pipeline's replies made a packet of 161 KB. A note is now split, and no heir goes on from a part.
 - A holder took a write for beyond any heir once it had been alone for 250 ms. One that had lain so long in a stalled cable was then logged twice. It now goes by when the station last answered it.
 - The holder counted a write as dropped that it had left to its heir.
+- A withheld acknowledgement was forgotten, so Nagle's rule kept a write unseen ([bug 2940](bugs/2940-withheld-acknowledgement-is-forgotten.md)).
 
 ## What remains
 - **A pipeline without TCP timestamps is reset,** in 80 of 80 rounds. The former holder may still send replies, which could overlap the heir's in the middle of a frame. A filter that fences all segments by a lease would leave only a stalled link.
 - **With one request open,** such a station can still get a garbled header, if the heir gives an exception and the former holder's longer answer follows it.
 - **A write that follows a takeover within a few milliseconds is dropped,** since the drain hasn't ended. A client that splits its frames lost one in 32 of 40 pauses and kills. We infer that cause, and didn't trace it.
 - **A write in doubt still costs pymodbus its retries,** which are held back. We didn't build exception 11 for them.
-- **A withheld acknowledgement can still make a write late.** In one seed of 3,000, a frame came in two parts just as the notes began anew. The first part's acknowledgement left lowered and was never sent again, so Nagle's rule kept the rest for 120 ms unseen. In another, a write ran after 50.1 ms. We haven't tried either on real nodes.
 - **The default stays `reset`.** About one seed in 300 fails some checker, mostly on counters and stated waits. A saturated flood loses writes with `keep` and none without.
 
 ## Faults on real nodes
-Two runs of `qgate plant faults` had 504 faults each, partitions included. No write ran late, twice or unlogged, and no answer was false. Each run once kept stations out for 2 s, so neither was clean. In the one that we looked at, the new leader failed to connect to a controller for the first second. We didn't explain the rest.
+Two runs of `qgate plant faults` had 504 faults each, partitions included. No write ran late, twice or unlogged, and no answer was false. Each run once kept stations out for 2 s, so neither was clean. [Bug 2942](bugs/2942-killed-leader-keeps-the-shared-port.md), which doesn't need `keep`, fits all of one and the first second of the other.
+In the remaining second, two addresses had just gone back to their former holder, and their kept connections were silent until their stations connected again. We suspect that holder's filter, which withholds resets for a second, and didn't prove it.

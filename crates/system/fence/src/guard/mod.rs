@@ -58,6 +58,8 @@ pub struct Guard {
     table: Arc<Table>,
     key: Key,
     place: u32,
+    /// A withheld acknowledgement of which the last limit fell short, and its time.
+    remainder: Option<(u32, u64)>,
     is_abandoned: bool,
 }
 
@@ -123,7 +125,7 @@ impl Guards {
         let key = key(own, station);
         let place = self.table.add(key, allowed, pulse.place)?;
         _ = self.to_keeper.send(Order::Cover(*station.ip()));
-        Ok(Guard { table: self.table.clone(), key, place, is_abandoned: false })
+        Ok(Guard { table: self.table.clone(), key, place, remainder: None, is_abandoned: false })
     }
 
     /// Ends the afterlife of a connection that has come back to this node.
@@ -146,9 +148,10 @@ impl Pulse {
 impl Guard {
     /// Lets the connection acknowledge the bytes before `end`, without a system call.
     ///
-    /// It says what has been withheld since the last call. The kernel takes that for sent.
-    pub fn allow(&self, end: u32) -> Withheld {
-        let entry = self.entry();
+    /// It says what has been withheld since the last call. The kernel takes that for sent, so what
+    /// lies beyond `end` is told again at the next call.
+    pub fn allow(&mut self, end: u32) -> Withheld {
+        let entry = self.table.entries.get(self.place);
         entry.allowed.store(end, Ordering::SeqCst);
         if entry.seen.load(Ordering::Relaxed) == end {
             entry.tells_repeats.store(1, Ordering::Relaxed);
@@ -157,17 +160,25 @@ impl Guard {
             return Withheld::Nothing;
         }
         let may_be_held = entry.has_filled_its_window();
-        let since = entry.withheld_at.swap(0, Ordering::SeqCst);
-        match (may_be_held, entry.is_owed.swap(0, Ordering::SeqCst) != 0) {
+        let newer = Some(entry.withheld_at.swap(0, Ordering::SeqCst)).filter(|&it| it != 0);
+        let (older, withheld) = (self.remainder.take(), entry.withheld.load(Ordering::SeqCst));
+        let Some(since) = older.map(|it| it.1).or(newer) else { return Withheld::Nothing };
+        let is_beyond = |number: u32| number.wrapping_sub(end).cast_signed() > 0;
+        if is_beyond(withheld) {
+            // Each time goes with its bytes, so that a flood's doesn't grow ever older.
+            let since = older.filter(|it| is_beyond(it.0)).map(|it| it.1).or(newer);
+            self.remainder = since.map(|it| (withheld, it));
+        }
+        match (may_be_held, entry.is_owed.swap(0, Ordering::SeqCst) != 0 || older.is_some()) {
             (true, _) => Withheld::Since(from_filter_clock(since)),
             (false, true) => Withheld::Harmlessly,
             (false, false) => Withheld::Nothing,
         }
     }
 
-    /// Whether an acknowledgement has been dropped or lowered since the last [`Self::allow`].
+    /// Whether an acknowledgement has been dropped or lowered that no [`Self::allow`] has covered.
     pub fn is_withholding(&self) -> bool {
-        self.entry().withheld_at.load(Ordering::SeqCst) != 0
+        self.remainder.is_some() || self.entry().withheld_at.load(Ordering::SeqCst) != 0
     }
 
     /// Has nothing leave for these ends for the [`AFTERLIFE`], as after a kill.

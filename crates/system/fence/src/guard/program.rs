@@ -60,6 +60,7 @@ pub(super) fn egress(table: &Table) -> Vec<Instruction> {
     ops.extend(pass_if_allowed());
     ops.extend(data_length());
     ops.extend([
+        Op::Store(WORD, (R7, WITHHELD), R8),
         Op::Jump(NOT_EQUAL, R0, 0, Label::Lowered),
         Op::Alu(MOVE, R0, 1),
         Op::Store(WORD, (R7, IS_OWED), R0),
@@ -342,6 +343,7 @@ const ACKNOWLEDGED: i16 = offset_of!(Entry, acknowledged) as i16;
 const ACKNOWLEDGED_THEN: i16 = offset_of!(Entry, acknowledged_then) as i16;
 const IS_OWED: i16 = offset_of!(Entry, is_owed) as i16;
 const ALLOWED: i16 = offset_of!(Entry, allowed) as i16;
+const WITHHELD: i16 = offset_of!(Entry, withheld) as i16;
 const WITHHELD_AT: i16 = offset_of!(Entry, withheld_at) as i16;
 const ENDED_AT: i16 = offset_of!(Entry, ended_at) as i16;
 

@@ -44,6 +44,8 @@ pub(super) struct Entry {
     pub(super) acknowledged_then: AtomicU32,
     /// Whether a bare acknowledgement has been dropped.
     pub(super) is_owed: AtomicU32,
+    /// The last acknowledgement that was dropped or lowered.
+    pub(super) withheld: AtomicU32,
     /// When an acknowledgement was first dropped or lowered.
     pub(super) withheld_at: AtomicU64,
     /// When its socket ended.

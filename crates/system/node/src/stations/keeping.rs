@@ -124,8 +124,8 @@ impl TcpSocket {
     }
 
     pub(super) fn allow(&mut self, end: u32, acknowledges: bool) -> Option<Instant> {
-        let Kept { voice, guard } = self.kept.as_deref()?;
-        let withheld = guard.as_ref()?.allow(end);
+        let Kept { voice, guard } = self.kept.as_deref_mut()?;
+        let withheld = guard.as_mut()?.allow(end);
         if acknowledges && withheld != Withheld::Nothing {
             // If it's lost, the station repeats its bytes, and the kernel answers those.
             _ = voice.acknowledge(&self.stream, end);

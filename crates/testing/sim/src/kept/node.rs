@@ -66,6 +66,10 @@ struct Guard {
     acknowledged: [Place; 2],
     /// A bare one has been dropped.
     is_owed: bool,
+    /// The last one that was dropped or lowered.
+    withheld: Place,
+    /// That and its time, if the last limit fell short of it.
+    remainder: Option<(Place, Time)>,
     beat: Beat,
 }
 
@@ -121,6 +125,7 @@ impl Stream {
             }
             if is_beyond {
                 guard.is_owed |= is_bare;
+                guard.withheld = packet.acknowledged;
                 if guard.withheld_at.is_none() {
                     guard.acknowledged[1] = guard.acknowledged[0];
                 }
@@ -213,6 +218,8 @@ impl End {
             flight_max: 0,
             acknowledged: [allowed; 2],
             is_owed: false,
+            withheld: allowed,
+            remainder: None,
             beat,
         };
         self.stream_mut().guard.get_or_insert(guard);
@@ -222,13 +229,19 @@ impl End {
         let (guard, acknowledged) = (self.stream.as_mut()?.guard.as_mut()?, place_of(end));
         guard.allowed = acknowledged;
         guard.tells_repeats |= guard.seen == acknowledged;
-        let withheld_at = guard.withheld_at.take()?;
+        let (newer, older) = (guard.withheld_at.take(), guard.remainder.take());
+        let withheld_at = older.map(|it| it.1).or(newer)?;
+        if guard.withheld > acknowledged {
+            let since = older.filter(|it| it.0 > acknowledged).map(|it| it.1).or(newer);
+            guard.remainder = since.map(|it| (guard.withheld, it));
+        }
         let known = &guard.ends[guard.ends.len().saturating_sub(ENDS)..];
         let [at_least, at_most] =
             guard.acknowledged.map(|it| known.iter().filter(|&&end| end > it).count());
         let may_be_held = at_most == known.len() || at_most >= guard.flight_max;
         guard.flight_max = guard.flight_max.max(at_least);
-        if (std::mem::take(&mut guard.is_owed) || may_be_held) && acknowledges {
+        let is_owed = std::mem::take(&mut guard.is_owed) || older.is_some();
+        if (is_owed || may_be_held) && acknowledges {
             let packet = Packet { acknowledged, ..self.bare() };
             self.stream_mut().emit(now, packet);
         }
@@ -237,7 +250,8 @@ impl End {
 
     pub(crate) fn unguard(&mut self, now: Time) {
         let packet = self.bare();
-        if self.stream_mut().guard.take().is_some_and(|it| it.withheld_at.is_some()) {
+        let guard = self.stream_mut().guard.take();
+        if guard.is_some_and(|it| it.withheld_at.is_some() || it.remainder.is_some()) {
             self.stream_mut().emit(now, packet);
         }
     }

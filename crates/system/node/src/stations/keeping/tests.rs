@@ -120,6 +120,26 @@ fn a_station_keeps_its_bytes_until_they_are_allowed() {
     assert_eq!(socket.allow(after(&state, 2), false), None);
 }
 
+/// Nagle's rule keeps the station's next request until then, and nothing else would date that.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_withheld_acknowledgement_stays_owed_until_the_limit_covers_it() {
+    let (mut rig, mut socket, state) = guarded([1, 1]);
+    rig.ask(&mut socket);
+    socket.send(b"reply").unwrap();
+    rig.hear(b"reply");
+    // No repeat can draw another.
+    rig.node.lose("meta l4proto tcp");
+    let withheld_by = clock::instant();
+    for _ in 0..2 {
+        assert!(socket.allow(after(&state, 0), true).is_some_and(|it| it <= withheld_by));
+    }
+    assert_eq!(unacknowledged_bytes(&rig.station), 12);
+    assert!(socket.allow(after(&state, 1), true).is_some_and(|it| it <= withheld_by));
+    until("all is acknowledged", || unacknowledged_bytes(&rig.station) == 0);
+    assert_eq!(socket.allow(after(&state, 1), true), None);
+}
+
 /// A flood's pipelines would otherwise all be in doubt whenever a turn is slow.
 #[test]
 #[ignore = "needs root, ip and nft"]
