@@ -39,7 +39,7 @@ No write was lost at 10 to 30 ms, no poll at all, and no connection that had wri
 Stations now keep their connections through a failover, so a writer leaves a new leader no time for a trial. The leader therefore tells its peers the result each second. We had once rejected keeping it in the chain, because a device can be swapped. This knowledge ends with the nodes' processes, and a planned move already passed it on.
 
 ## What it costs, and what is still missed
-- **A writer that comes first and stays still prevents every trial.** It loses 7 to 15% of its writes at 50 ms and 32 to 43% at 100 ms, against 8 to 24% and 34 to 52% before, and the screens get a third. In 4 of those 35 runs, and 1 before, a device evicted a connection that had written. We take that for the trial after the writer had left at the run's end, and did not check the times. A trial before any station comes would cure that, but would send probes and connections to every device of the plant unasked. `max_connections` is the cure.
+- **A writer that comes first and stays still prevents every trial.** It loses 7 to 15% of its writes at 50 ms and 32 to 43% at 100 ms, against 8 to 24% and 34 to 52% before, and the screens get a third. In 4 of those 35 runs, and 1 before, a device evicted a connection that had written. A second model staged 16 evicting devices, and saw four such evictions. Each came within 60 ms of the writer's closing its connection after a dropped write, when the device was owed a hang-up anyway. A trial before any station comes would cure that, but would send probes and connections to every device of the plant unasked. `max_connections` is the cure.
 - A device that evicts, and whose screens keep waiting for each other, now loses a connection to a trial at scans under 40 ms too. No writer is on it, and no request is lost.
 - One that takes four and evicts could give its screens two connections. We don't count the connections that outlive the eviction, so they get one.
 - With a source address the screens may take a device's last slot. A leader that loses its power then keeps those slots until the device gives them up.
