@@ -7,18 +7,21 @@ use crate::{A, B, C, FOR_GOOD, deliveries, passes, plant};
 /// The first cells of those in which a station with TCP timestamps has a noted connection to A, each
 /// with its seed.
 fn cells(count: usize) -> impl Iterator<Item = (u64, World)> {
-    let cell = |seed| {
-        let usual = Settings { source_addresses: true, ..Settings::default() };
-        let settings = Settings { floating_addresses: true, keeps_connections: true, ..usual };
-        let mut world = plant(settings, seed);
-        for _ in 0..30 {
-            world.poll_floating(0).unwrap();
-            world.run_for(ms(10));
-        }
-        assert_eq!(world.floating_holder(0), Some(A));
-        (seed, world)
-    };
-    (0..100).map(cell).filter(|it| it.1.history().connections[0].has_timestamps).take(count)
+    let cells = (0..100).map(|seed| (seed, noted(seed)));
+    cells.filter(|it| it.1.history().connections[0].has_timestamps).take(count)
+}
+
+/// A cell in which a station has a noted connection to A.
+fn noted(seed: u64) -> World {
+    let usual = Settings { source_addresses: true, ..Settings::default() };
+    let settings = Settings { floating_addresses: true, keeps_connections: true, ..usual };
+    let mut world = plant(settings, seed);
+    for _ in 0..30 {
+        world.poll_floating(0).unwrap();
+        world.run_for(ms(10));
+    }
+    assert_eq!(world.floating_holder(0), Some(A));
+    world
 }
 
 /// Ends the run, in which the one connection must have gone to an heir and lived on.
@@ -116,5 +119,24 @@ fn a_segment_waits_in_a_stalled_cable_until_the_last_stall_has_ended() {
         world.run_for(ms(100));
         let history = passes(world);
         assert_eq!(history.requests[write].arrived - history.requests[write].sent, ms(12));
+    }
+}
+
+#[test]
+// Open bug 2943.
+#[should_panic(expected = "some are not counted")]
+fn the_writes_that_an_heir_has_had_are_logged_or_counted_though_it_resets_their_station() {
+    // No heir goes on with a pipeline that lacks timestamps.
+    let worlds = (0..100).map(noted).filter(|it| !it.history().connections[0].has_timestamps);
+    for mut world in worlds.take(8) {
+        world.inject(Fault::Pause(A, Moment::Now), ms(200));
+        let writes = [(); 20].map(|()| world.write_floating(0).unwrap());
+        world.run_for(ms(2_000));
+        let history = passes(world);
+        let writes = writes.iter().map(|&it| &history.requests[it]);
+        let unread = writes.filter(|it| it.arrived < ms(2_000) && !it.taken).count() as u64;
+        let counters = history.processes.iter().flat_map(|it| &it.counters);
+        let counted: u64 = counters.map(|it| it.refused).sum();
+        assert!(unread <= counted, "{unread} came unread, and some are not counted");
     }
 }
