@@ -217,10 +217,12 @@ mod tests {
         let turn = Duration::from_millis(1);
         for (busy, micros) in [(7, [200, 0, 0, 0]), (8, [1_041, 6_250, 2_083, 12_500])] {
             let mut pace = Pace::new(Duration::from_millis(50));
-            pace.handle_busy(NOW, busy);
             pace.handle_cores(CoreUse { others: CROWDING.start, idle: 0.0 });
-            (0..20).map(|it| NOW + turn * it).for_each(|at| pace.end_turn(at, at + turn, true));
-            let Gaps { turn, poll, flush_min, timetable, .. } = pace.gaps(NOW + turn * 20);
+            for at in (0..60).map(|it| NOW + turn * it) {
+                pace.handle_busy(at, busy);
+                pace.end_turn(at, at + turn, true);
+            }
+            let Gaps { turn, poll, flush_min, timetable, .. } = pace.gaps(NOW + turn * 60);
             assert_eq!([turn, poll, flush_min, timetable.period].map(|it| it.as_micros()), micros);
         }
     }

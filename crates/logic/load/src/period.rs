@@ -1,7 +1,7 @@
 //! Which period a loop's [timetable](qgate_types::Timetable) has.
 //!
-//! A longer one saves CPU and costs each write its time. So a loop has none until it falls behind,
-//! doubles it whenever it falls behind again, and halves it once it has time to spare.
+//! A longer one saves CPU and costs each write its time. So a loop has none until it has been behind
+//! for a whole deadline, doubles it whenever it falls behind again, and halves it once it has time to spare.
 
 use std::time::Duration;
 
@@ -52,7 +52,8 @@ impl Period {
             self.lag.saturating_sub(passed)
         };
         let span = ended.since(self.since);
-        if self.lag >= lag_max {
+        // A backlog from a lost packet or a fault is gone sooner, and its writes have no time to give.
+        if self.lag >= if self.step == 0 { self.deadline } else { lag_max } {
             (self.step, self.lag) = (STEPS.min(self.step + 1), Duration::ZERO);
         } else if span < self.deadline {
             return;
@@ -84,6 +85,7 @@ mod tests {
             [(50, [3_125, 6_250, 12_500, 12_500]), (5_000, [3_125, 6_250, 12_500, 12_500])]
         {
             let mut period = Period::new(MS * deadline);
+            assert_eq!(run(&mut period, 45, 100, true), 0);
             assert_eq!([5; 4].map(|turns| run(&mut period, turns, 100, true)), periods);
         }
         assert_eq!(run(&mut Period::new(MS * 20), 100, 100, true), 5_000);
@@ -97,9 +99,18 @@ mod tests {
     }
 
     #[test]
+    fn brief_backlogs_start_none() {
+        let mut period = Period::new(MS * 50);
+        for _ in 0..10 {
+            assert_eq!(run(&mut period, 40, 100, true), 0);
+            assert_eq!(run(&mut period, 40, 90, false), 0);
+        }
+    }
+
+    #[test]
     fn it_lasts_while_it_is_needed_and_is_gone_within_three_deadlines_after() {
         let mut period = Period::new(MS * 50);
-        run(&mut period, 15, 100, true);
+        run(&mut period, 60, 100, true);
         assert_eq!(run(&mut period, 500, 70, false), 12_500);
         assert_eq!([50; 3].map(|turns| run(&mut period, turns, 50, false)), [6_250, 3_125, 0]);
     }
