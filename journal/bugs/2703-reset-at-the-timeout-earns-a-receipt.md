@@ -15,5 +15,5 @@ Such a reset must come 1% of the remaining time sooner, which is what the clocks
 ## Test
 `nor_does_a_reset_if_a_pause_held_the_answer_up_past_a_timeout` in the crate `station`, with its pause of 496 ms. The seed had changed its course before the fix could be tried on it.
 
-## What remains
-A connection that waited to be accepted can seem up to a kernel's tick younger than it is, as in [bug 2702](2702-timeout-passes-for-a-brief-connection.md). Its first write's limit is then late by that wait, and the margin covers only 1% of the timeout. No seed has shown that.
+## What remained
+A connection that had waited to be accepted could seem up to a kernel's tick younger than it was, which the margin didn't cover. That is [bug 2960](2960-first-write-seems-a-tick-younger.md), and is fixed.

@@ -26,7 +26,7 @@ use crate::{Socket, TcpState};
 /// With this many answers to judge, the next write asks the kernel. That bounds the search for a repeat.
 const SENT_MAX: usize = 32;
 /// The longest step of the clock by which Linux times a connection.
-pub(crate) const TICK_MAX: Duration = Duration::from_millis(10);
+pub const TICK_MAX: Duration = Duration::from_millis(10);
 
 /// What has become of one write's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

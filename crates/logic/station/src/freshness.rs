@@ -33,12 +33,12 @@ pub struct Freshness {
 
 impl Freshness {
     /// For a connection whose station has had to wait for the last thing that it was sent, such as
-    /// the SYN-ACK. It may have waited long to be accepted.
-    pub fn new(now: Instant, state: &TcpState) -> Self {
+    /// the SYN-ACK. The kernel dates that no earlier than `sent_from`.
+    pub fn new(sent_from: Instant, state: &TcpState) -> Self {
         // After a repeat, the kernel can time a handshake only by TCP's timestamps.
         let is_untimed = state.repeats > 0 && state.round_trip.is_zero();
         let handshake = if is_untimed { HANDSHAKE_TIME_MAX } else { state.round_trip };
-        let clear_at = now - state.since_sent - handshake;
+        let clear_at = sent_from - handshake;
         let age = Age::new(clear_at, state.round_trip_min, STATION_TIMEOUT);
         Self { dating: Dating::Arrival, age }
     }

@@ -51,7 +51,7 @@ mod snapshot;
 mod socket;
 
 pub use arrivals::{Arrived, Taken};
-pub use deliveries::Verdict;
+pub use deliveries::{TICK_MAX, Verdict};
 pub use entry::{Access, Admitted, Header, Way, WriteTerms};
 pub use freshness::{Dating, Freshness, HANDSHAKE_TIME_MAX};
 pub use input::{BadFraming, ReadError, Scratch};

@@ -85,10 +85,10 @@ impl Session {
     /// Its owner must name its [station](Self::station) before the first read.
     pub fn new(now: Instant, settings: Settings, state: &TcpState, empty_at: Now) -> Self {
         let mut evidence = DeliveryEvidence::default();
+        // The kernel counts its age in whole ticks.
+        let opened_by = now - state.since_sent;
+        let opened_from = empty_at.instant.clamp(opened_by - TICK_MAX, opened_by);
         if state.repeats == 0 {
-            // The kernel counts its age in whole ticks.
-            let opened_by = now - state.since_sent;
-            let opened_from = empty_at.instant.clamp(opened_by - TICK_MAX, opened_by);
             evidence.brief_until = opened_from + TIMEOUT_MIN - state.round_trip;
         }
         Self {
@@ -99,7 +99,7 @@ impl Session {
                 timeout: None,
                 connecting_from: now,
             },
-            freshness: Freshness::new(now, state),
+            freshness: Freshness::new(opened_from, state),
             defers_polls: false,
             settings,
             input: Input::new(empty_at),
@@ -108,7 +108,7 @@ impl Session {
             pairing: Pairing::default(),
             evidence,
             presence: Reachability::new(empty_at.instant),
-            opened_at: now - state.since_sent,
+            opened_at: opened_by,
             active_at: empty_at.instant,
             answered_at: Instant::default(),
             has_written: false,

@@ -206,6 +206,24 @@ fn a_timeout_is_no_prompt_reset_though_the_connection_waited_part_of_a_tick() {
     }
 }
 
+/// Bug 2960. Its write was sent as it opened, and its station times out 500 ms after that.
+#[test]
+fn nor_is_it_a_farewell_to_the_first_write_s_answer() {
+    for (ms, delivery) in [(485, Closed), (491, Undelivered)] {
+        let mut rig = cut_off();
+        let (now, state) = (rig.wire.now, rig.wire.state);
+        rig.session = Session::new(now, SETTINGS, &state, both_clocks(now - 9 * MS));
+        rig.session.freshness.dating = Dating::Own;
+        let write = rig.ask(&command(1, 1));
+        rig.end_by(&write, Reply::Answer(write.pdu[..].into()), Instant::NEVER);
+        rig.pause(ms);
+        rig.flush();
+        reset(&mut rig);
+        rig.session.close(&mut rig.wire);
+        assert_eq!(verdicts(&mut rig), [delivery]);
+    }
+}
+
 #[test]
 fn a_hurried_answer_awaits_its_acknowledgement_unless_the_station_is_on_this_machine() {
     for is_local in [true, false] {

@@ -1,7 +1,7 @@
 //! Probes a station while it works out its signature, so that its silence doesn't pass for a cut.
 
 use qgate_cell::Instant;
-use qgate_station::{Freshness, Socket};
+use qgate_station::{Freshness, Socket, TICK_MAX};
 
 #[derive(Default)]
 pub(super) struct Vigil {
@@ -23,7 +23,8 @@ impl Vigil {
         let state = socket.state();
         let sent = state.bytes_acknowledged + socket.unacknowledged();
         if sent > 0 {
-            let freshness = self.freshness.get_or_insert_with(|| Freshness::new(now, &state));
+            let begin = || Freshness::new(now - state.since_sent - TICK_MAX, &state);
+            let freshness = self.freshness.get_or_insert_with(begin);
             let next = freshness.prove(now, (socket, &state), sent, || true);
             self.look_at = next.unwrap_or(Instant::NEVER);
         }
