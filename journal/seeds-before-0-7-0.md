@@ -76,3 +76,29 @@ They were chance. These are five blocks of fresh seeds, all on one engine:
 | Replies under an id that was reused in a cut | `--lossy`, 3,000 | 7, 5, 6, 5, 6 | 2 to 7 |
 
 The third is now at its former level. The fourth stays at the higher one, but the lower rests on four cases.
+
+## A second reading
+A model that had written none of these changes compared each with [the promises](../docs/promises.md). **None had hidden a wrong answer that we know of, but seven excused more than their reasons cover,** and were narrowed.
+Four of those were tried on e9c11fd5, where their seeds still take their courses: 910048108, 920159571, 920330622 and 920246732 all pass. The seeds of the others can't be tried that way.
+
+| change | verdict |
+| --- | --- |
+| `confirmations.rs`: a poll gets a later equal poll's answer | **Narrowed.** It isn't "the same excuse" as a write's. The station of 910048108 has no ids, and the promise about resends speaks only of commands. The rule is that the tries of a request get one reply, and that answer is true of the first poll unless it shows a later write of the same connection. The excuse allowed such a write, and no longer does. |
+| `confirmations.rs`: a new command gets an unanswered one's answer | It is the promise's own sentence, and asks for more than that. |
+| `gate.rs`: an undated write | **Narrowed.** P2 allows it only past the budget for probes, and the checker took any busy plant for that. It now needs over 160 connections in the run too. That is still no proof that the budget was spent. |
+| `gate.rs`: functions 1 to 4 | Right. They are the plain reads of P1. |
+| `stations.rs`: a poll passes a write after a pause | **Narrowed.** After a long pause the write counted as expired before it had come. It now counts from no sooner than a deadline before it left. |
+| `stations.rs`: a line without ids has no leader | **Narrowed.** Any loss that was accepted later in the run would do. Now nothing may commit from the poll until that acceptance. |
+| `stations.rs`: a busy device, and a station that has left | Both cost only a poll, which no promise guards. The second needs a station that gave up early. |
+| `breaks.rs` | **Narrowed.** Any fault made the checker look further back, even a controller's. Now only one that takes a node away does. |
+| `ending.rs`: new connections for the last writes | **Narrowed** from 1,000 requests to 1,000 unanswered writes, since the bar needs 1,024 drops. That cost is in the internals, and not among the known issues. |
+| `ending.rs`: 13 s of rest, and the last writes side by side | Sound. No promise says how soon memory is freed or an outcome is logged, and the 2.5 s stand. |
+| `is_unseen` in `recipes.rs` | **Narrowed.** A server that pipelines keeps its connection whatever its other habits, so the assumption doesn't cover it. |
+| `attempts.rs`: a pipeline is known by 300 ms | Covered, since such a station gives up its younger write sooner than `station_timeout_ms`. It copies the gate's rule and not that assumption, and stays strict for `run_once`. |
+| `repeats.rs`: a retry that was kept from its leader, and a handover's time | Each lets a write be held back, and neither lets one run. The first was lost anyway. |
+| `ledger.rs`: the error of a wait | It allows only a wait that is overstated, and only in a handover. The changes to the counts apply only to kept connections. |
+| `evidence.rs` and `service.rs`: a hold behind a slow write | It is the definition of `held`, and applies only to slow scans. |
+| `nemesis.rs` | Two former machines that run on already break the assumption of bug 1330. |
+| `machine.rs` | It follows a real node that leaves a cell and runs on. That was judged from the model's code alone. |
+
+What remained of bug 2703 was a fault and no assumption. It is [bug 2960](bugs/2960-first-write-seems-a-tick-younger.md).

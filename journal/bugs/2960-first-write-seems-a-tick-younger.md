@@ -4,7 +4,7 @@
 A model, as it read what remained of [bug 2703](2703-reset-at-the-timeout-earns-a-receipt.md). No seed has shown it.
 
 ## How it showed
-A connection waited for 9 ms to be accepted, with a write in it. That write's answer was held up and then lost, and its station reset the connection at its timeout. The write got the receipt `closed`, so its retry would have run again, even at a `run_once` address.
+In a test, a connection waited for 9 ms to be accepted, with a write in it. That write's answer was held up and then lost, and its station reset the connection at its timeout. The write got the receipt `closed`, so its retry would have run again, even at a `run_once` address.
 
 ## Cause
 A new connection's proof began at the age that the kernel gives, in whole ticks of up to 10 ms. The fix for [bug 2702](2702-timeout-passes-for-a-brief-connection.md) allowed for that only in the 100 ms of a brief connection.

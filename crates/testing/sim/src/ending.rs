@@ -89,10 +89,9 @@ impl World {
     fn serve(&mut self) -> bool {
         let (settings, end) = (&self.env.settings, self.env.now + PATIENCE);
         // After so many drops, a restarted leader holds the older connections of unprobed hosts.
-        if settings.tells_of_drops
-            && !settings.probes_stations
-            && self.env.history.requests.len() > FLOOD
-        {
+        let lost =
+            self.env.history.requests.iter().filter(|it| it.is_write && it.answer().is_none());
+        if settings.tells_of_drops && !settings.probes_stations && lost.count() > FLOOD {
             self.env.stations.iter_mut().for_each(Station::leave_any);
         }
         while self.env.now < end && self.run_until(end - self.env.now, Self::is_writable) {

@@ -30,6 +30,14 @@ pub(super) fn losses_shown(evidence: &Evidence<'_>) -> Finding {
     Ok(())
 }
 
+fn nodes_struck(fault: Fault) -> usize {
+    match fault {
+        Fault::Degrade(_) => 2,
+        Fault::StallDisk(_) => 1,
+        _ => usize::from([(0, 1), (0, 2), (1, 2)].iter().any(|it| fault.can_part(it.0, it.1))),
+    }
+}
+
 /// It takes faults of two nodes to make a break.
 pub(super) fn true_breaks(evidence: &Evidence<'_>) -> Finding {
     let history = evidence.history;
@@ -42,17 +50,12 @@ pub(super) fn true_breaks(evidence: &Evidence<'_>) -> Finding {
             };
             // A node that restarts in an outage stays cold until that ends.
             let before = appended_at(cell, index - 1).unwrap_or(at);
-            let since = before.saturating_sub(RECOVERY_MAX);
+            let recent = history.faults_in(before.saturating_sub(RECOVERY_MAX)..at);
             // Nor does a node get over an earlier fault while it is away.
-            let since = history.faults_in(since..at).map(|it| it.1.start).min().unwrap_or(before);
-            let lately = since.min(before).saturating_sub(RECOVERY_MAX)..at;
-            let faults = history.faults_in(lately.clone()).map(|(fault, _)| match fault {
-                Fault::Degrade(_) => 2,
-                Fault::StallDisk(_) => 1,
-                _ => usize::from(
-                    [(0, 1), (0, 2), (1, 2)].iter().any(|it| fault.can_part(it.0, it.1)),
-                ),
-            });
+            let absences = recent.filter(|it| nodes_struck(it.0) > 0);
+            let since = absences.map(|it| it.1.start).fold(before, Ord::min);
+            let lately = since.saturating_sub(RECOVERY_MAX)..at;
+            let faults = history.faults_in(lately.clone()).map(|it| nodes_struck(it.0));
             let moves = history.moves.iter().filter(|it| it.start <= at && lately.start <= it.end);
             // No node is warm before the first commit.
             let is_new = cell.commits.first().is_none_or(|first| lately.start < first.at);

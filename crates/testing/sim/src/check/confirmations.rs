@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use qgate_cell::TIMEOUT_MIN;
 
 use super::attempts::{PIECES_MAX, at_least, has_id, likeness};
-use super::stations::is_shifted;
+use super::stations::{is_shifted, may_show};
 use super::{Evidence, Finding, ensure};
 use crate::clock::Time;
 use crate::history::{Delivery, History, Request, Seen};
@@ -69,15 +69,17 @@ pub(super) fn true_confirmations(evidence: &Evidence<'_>) -> Finding {
             let is_true = request.answer() == Some(pdu)
                 || history.connections[request.connection()].ids != Ids::ByOrder
                     && reads.contains(&(request.controller, &request.pdu, Some(&seen.pdu)));
+            // A later equal poll's answer is true of it, unless that shows a write which followed it.
+            let may_change_it = |it: &Request| {
+                it.is_write
+                    && it.connection() == request.connection()
+                    && may_show(&request.pdu, &it.pdu)
+            };
+            let mut later = history.requests[number..].iter().take_while(|it| !may_change_it(it));
             let is_its_double =
                 |it: &Request| looks_like_a_resend(request, it) && it.answer() == Some(pdu);
             ensure!(
-                is_true
-                    || evidence.excuses(
-                        LIKE_A_RESEND,
-                        number,
-                        history.requests[number..].iter().any(is_its_double)
-                    ),
+                is_true || evidence.excuses(LIKE_A_RESEND, number, later.any(is_its_double)),
                 "a station took {pdu:02x?} for the answer to poll {number}"
             );
         }

@@ -19,6 +19,8 @@ const HEAP_BYTES_PER_CELL_MAX: u64 = 2 << 20;
 const HEAP_BYTES_PER_DOUBT_MAX: u64 = 512;
 /// How much log may wait for a slow disk: the engine's 8 MiB, and what one turn adds.
 const UNFLUSHED_BYTES_MAX: usize = 9 << 20;
+/// The budget of a loop for probes serves so many connections even at the shortest timeout.
+const PROBED_MIN: usize = 160;
 /// No command outlives a cut of its node's own cable that lasts this long,
 const CABLE_CUT: Duration = ms(300);
 /// or a cut anywhere that lasts this long.
@@ -57,7 +59,9 @@ pub(super) fn no_stale_backlog(evidence: &Evidence<'_>) -> Finding {
     for (number, request, _) in evidence.forwarded().filter(|(_, it, _)| it.sent < it.arrived) {
         let age = request.arrived - request.sent;
         let session = evidence.write_of(number).and_then(|it| it.write.session);
-        let is_past_budget = history.may_overload && session.is_some_and(|it| it.undated);
+        let is_past_budget = history.may_overload
+            && history.connections.len() > PROBED_MIN
+            && session.is_some_and(|it| it.undated);
         ensure!(
             !history.probes_stations
                 || age < history.stated_timeout()

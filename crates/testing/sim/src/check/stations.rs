@@ -135,8 +135,10 @@ fn may_go_unanswered(evidence: &Evidence<'_>, number: usize, at: Time) -> bool {
     // Nor does it while its cell waits for an operator to accept a loss.
     let cell = &history.cells[history.cell_of(number)];
     let lacks_quorum = history.lacks_ids
-        && cell.losses_accepted.iter().any(|(_, during)| poll.arrived < during.start)
-        && !cell.commits.iter().any(|it| (poll.arrived..at).contains(&it.at));
+        && cell.losses_accepted.iter().any(|(_, during)| {
+            let wait = poll.arrived..at.max(during.start);
+            poll.arrived < during.start && !cell.commits.iter().any(|it| wait.contains(&it.at))
+        });
     // Its connection is being closed, since an earlier reply under its id is missing or overdue.
     let breaks_order = |it: &Request| {
         let is_missing = it.answer().is_none() && it.replies.first().is_some_and(|it| it.0 <= at);
@@ -238,6 +240,8 @@ pub(super) fn connection_order(evidence: &Evidence<'_>) -> Finding {
                 |it| matches!(it.0, Fault::Pause(node, _) if node == history.node_of(request)),
             );
             let came = pauses.map(|it| it.1.start).min().unwrap_or(request.arrived);
+            // A write that counted from sooner than this would not have left.
+            let came = came.max(got.sent.saturating_sub(history.deadline));
             let expired = came + history.deadline * 4 / 5;
             let over_at =
                 if got.stalled || got.ran > got.arrived { got.ran.min(expired) } else { got.ran };
@@ -271,7 +275,7 @@ pub(super) fn poll_order(evidence: &Evidence<'_>) -> Finding {
 }
 
 /// Whether a station's poll reads a register that its write may set.
-fn may_show(poll: &[u8], write: &[u8]) -> bool {
+pub(super) fn may_show(poll: &[u8], write: &[u8]) -> bool {
     let read = poll[2]..poll[2] + poll[4];
     match *write {
         [6, _, register, ..] => read.contains(&register),

@@ -169,6 +169,7 @@ fn is_refused(history: &History, request: usize) -> bool {
 fn is_unseen(history: &History, habits: Habits, write: (u8, u16)) -> bool {
     let is_cut = |it| matches!(it, Fault::CutStations(_) | Fault::Unplug(_) | Fault::StallCable(_));
     habits.answered == Parting::Closes
+        && !habits.pipelines
         && history.faults.iter().any(|it| is_cut(it.0))
         && history.requests.iter().all(|it| step(&it.pdu) != Some(write))
 }
