@@ -181,12 +181,17 @@ impl<T> Unsettled<T> {
     /// Forgets the attempts that are over, unless one `is_needed`.
     pub fn compact(&mut self, is_needed: impl Fn(&Attempt, &T) -> bool) {
         self.attempts.retain(|(it, detail)| !it.is_over() || is_needed(it, detail));
-        let room = (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end());
         // Moving a long table costs no more than the pass that it has just had.
+        self.shrink();
+        (self.changes, self.old_answers) = Default::default();
+    }
+
+    /// Gives back the room that the changes since the last compaction don't call for.
+    pub fn shrink(&mut self) {
+        let room = (8 * self.changes).clamp(*ROOM_KEPT.start(), *ROOM_KEPT.end());
         if self.attempts.capacity() > self.attempts.len() + room {
             self.attempts.shrink_to(self.attempts.len() + *ROOM_KEPT.start());
         }
-        (self.changes, self.old_answers) = Default::default();
     }
 
     fn end(&mut self, index: u64, outcome: Outcome<&[u8]>) {

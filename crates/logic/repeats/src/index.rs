@@ -145,7 +145,7 @@ impl Commands {
         self.has_news = true;
         self.tidy_refusals(now, age_max);
         if !self.attempts.is_cluttered() && self.kept_until.is_none_or(|it| now < it) {
-            return;
+            return self.attempts.shrink();
         }
         self.attempts.compact(|it, seen| {
             // The last time at which a write that it holds back may have come.
