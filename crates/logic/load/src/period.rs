@@ -108,6 +108,19 @@ mod tests {
     }
 
     #[test]
+    // Open bug 2920.
+    #[should_panic(expected = "still has a period")]
+    fn one_slow_scan_leaves_no_period_on_a_loop_that_keeps_up_with_the_next() {
+        let mut period = Period::new(MS * 50);
+        run(&mut period, 60, 100, true);
+        for _ in 0..10 {
+            run(&mut period, 60, 65, false);
+            run(&mut period, 40, 100, true);
+        }
+        assert_eq!(run(&mut period, 60, 65, false), 0, "it still has a period");
+    }
+
+    #[test]
     fn it_lasts_while_it_is_needed_and_is_gone_within_three_deadlines_after() {
         let mut period = Period::new(MS * 50);
         run(&mut period, 60, 100, true);
