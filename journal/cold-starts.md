@@ -23,5 +23,14 @@ These are the leads and addresses of each node in a simulated hall of 21 cells, 
 
 A power cut was even before, since it takes all three nodes to recover.
 
+Three real nodes with 42 cells and floating addresses were then stopped and started together under half a flood, twice with each program.
+
+| | longest gap at a controller | writes lost | polls lost in 7 s | leads after 3.5 s |
+| --- | --- | --- | --- | --- |
+| Before | 1,372; 1,341 ms | 11,396; 12,418 | 19; 43% | 14, 3, 25; 1, 41, 0 |
+| Now | 1,375; 1,557 ms | 11,481; 13,098 | 19; 22% | 14, 14, 14; 15, 15, 12 |
+
+The three processes had been started again after 0.4 and 0.5 s before, and after 0.4 and 0.6 s now.
+
 ## Cost
 If a node doesn't come back with the others, its addresses are out for up to a second longer. A node that has just restarted gives its peers their own addresses at once, whatever they did before.

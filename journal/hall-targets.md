@@ -28,4 +28,5 @@ Stations still lost their connections in the kill, the pause and the cut from th
   The rolling restart lost 6,475, 11,479, 18,031 and 5,000 writes in one run each, from before those changes to after the last. So they haven't been shown to help it.
 - **A ring's cut still moves some addresses,** whose holders seem cut from their controllers. We didn't trace that.
 - **The last node answers its polls.** With two nodes away for 1.5 s in a hall's flood, it left none unanswered, then or as they came back. With the same polls on only three cells it lost 3.2% as its peers came back, nearly all after a pause. We didn't trace that either.
-- **Lost packets cost more than with 0.6.0,** in one run of each, 25 minutes apart. With 1% lost between the nodes in a flood, 0.32% of the writes and 2.1% of the polls were lost, against none. With 1% lost to the controllers, 2.6% of the polls were, against none. The rows at the normal load were alike. We don't know which change did that.
+- **Lost packets cost more than with 0.6.0,** in one run of each, 25 minutes apart. With 1% lost between the nodes in a flood, 0.32% of the writes and 2.1% of the polls were lost, against none. With 1% lost to the controllers, 2.6% of the polls were, against none. The rows at the normal load were alike. Part of that was [the timetable's early start](timetable.md#when-it-starts), and part the machine's other work.
+- **With the timetable's later start,** the rolling restart of 380 cells lost 885 writes and 0.14% of the polls, with a gap of 293 ms. Just before, the early start lost 3,269 and 3.2%. Those are single runs.

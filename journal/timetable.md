@@ -26,10 +26,33 @@ We didn't trace the few writes that 2.5 halls lose. The sudden start of the floo
 
 ## The rule
 
-A loop that has been behind for 5 ms takes a period of 3.1 ms, and doubles it each time that happens again, up to 12.5 ms. It halves it after 50 ms in which it worked less than 60% of the time.
+A loop that has been behind for 50 ms takes a period of 3.1 ms, and doubles it for each further 5 ms, up to 12.5 ms. It halves it after 50 ms in which it worked less than 60% of the time.
 All nodes read a cell's stations once in a period, by the leader's clock, which each link already bounds. So the protocol is unchanged. The leader sends half a period later. Turns last a twelfth of the period, and flushes are a sixth apart.
 
 Stations that wait for each reply or lack ids are read at once, and so are those of a controller with a short deadline.
+
+## When it starts
+
+At first 5 ms behind were enough, and the other sections' figures have that rule. But lost packets and pauses then started the timetable, which is [bug 2980](bugs/2980-brief-backlog-starts-the-timetable.md).
+These runs alternated on one build without LTO, which had a switch for that time. Each node had two cores, and the machine's other cores were very busy. A cell gives the writes lost, and then the polls.
+
+| load | 5 ms | **50 ms** | never | 0.6.0, minutes apart |
+| --- | --- | --- | --- | --- |
+| A flood, with 1% of the controllers' packets lost, % | 0.69, 20; 0.22, 0; 0, 0 | 0.08, 0.24; 0, 0; 0, 0 | 0.15, 0.01; 0, 0 | 0, 0 in three runs |
+| The same with 1% of the peers', % | 0.47, 0; 0.54, 0; 0, 0 | 0.46, 4.3; 0.01, 0; 0, 0 | 0.16, 0; 0.08, 1.7 | 0, 0; 0, 0; 0.09, 0.8 |
+| A pause of 300 ms | 248, 1,014 | 200, 911 | 200, 891 | |
+| A kill | 212, 812 | 126, 516 | 143, 536 | |
+| A rolling restart of 380 cells | 3,269, 30,988 | 885, 1,151 | | |
+| Polls triple, with two open, % | 0.12, 4.3 | 0, 8.6 | 0.01, 5.2 | |
+| A flood with one node down and two loops on each other, % | 0, 0 | 0.003, 0 | | 0, 0.22 |
+| 3 halls, in six runs, % | | 0.04 to 2.6, 0 to 3.0 | | |
+| 2 halls, % | 0, 0 | 0.03, 0 | | |
+| 1.75 halls on a single loop, % | 4.3, 14; 4.4, 17 | 9.5, 23; 6.9, 22 | 28, 34; 10, 37 | |
+
+- No loop took a period in any of the kills, so that row shows only the noise, which is as large as the pause's difference. In the pause, only the rule of 5 ms started the timetable.
+- The timetable is only one cause of what lost packets cost. Runs without it lost some too, and so did 0.6.0. The third runs, on a calmer machine, lost nothing under either rule.
+- The later start costs writes when a lasting overload begins all at once, as in the last two rows. We chose it since faults and lost packets come to plants that are sized rightly.
+- An early build had lost 0.032% of the writes and no polls with one node down and two loops, against 0.023% and 0.83% with 0.6.0, in one run each.
 
 ## Each part by itself
 
@@ -60,7 +83,7 @@ At one legacy hall, a request took 52 to 53 µs with or without the timed readin
 
 ## What it costs
 
-- **A write may come late by its station's clock.** The checker found 1 to 5 in most runs of that collapse, and one each in 2 of 9 later runs at 2.5 and 3 halls. The last series had none in 7. We suppose that the station's TCP held them back for an acknowledgement, and so the node acknowledges each fourth segment. That is not traced, and no proof.
+- **A write may come late by its station's clock.** The checker found 1 to 5 in most runs of that collapse, and one each in 2 of 9 later runs at 2.5 and 3 halls. The last series had none in 7. We suppose that the station's TCP held them back for an acknowledgement, and so the node acknowledges each fourth segment. That is not traced, and no proof. Eight more runs at 2 and 3 halls, with their logs checked, had none.
 - Requests that are read together are all dated from the first. So a write passes its own connection's poll of the same registers sooner, as in [bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md). With the top period forced on every simulated seed, that cost one healthy seed a poll and a write, and no promise broke.
 - A write has up to 12.5 ms less for a stall.
 
