@@ -63,7 +63,7 @@ The second series has fat LTO, as a release does, and the shared thread as it is
 - **A loop rests only where other work shares its cores.**
 - **Loops share the first one's thread while each is busy for less than its part of one core.** They part when that thread has been over four fifths busy for a few milliseconds, or as soon as one is behind, rests or is told to stop.
   Cells, engines and links stay as they are, so a change costs two wake-ups and no peer can tell.
-- **While requests overlap, a relayed poll and its answer wait for a packet that leaves anyway, up to 2 ms after the last one.** A poll's median in a normal hall rises from 0.85 to 1.3 ms. A lone station's polls wait for nothing.
+- **While requests overlap, a relayed poll and its answer wait for a packet that leaves anyway, up to 2 ms after the last urgent one.** A poll's median in a normal hall rises from 0.85 to 1.3 ms. A lone station's polls wait for nothing.
 
 The replies to writes still leave at once. Making them wait gained nothing, and it would slow a download and leave more writes in doubt when a leader dies.
 
@@ -81,4 +81,7 @@ The replies to writes still leave at once. Making them wait gained nothing, and 
 
 ## What is left
 
-A flood's median is about 0.65 of 0.6.0's, and a normal hall's cores about 0.83, so **both are still missed**. Three loops and flushes at once reach 0.58, for 45% more CPU.
+A flood's median was about 0.65 of 0.6.0's in these runs, and a normal hall's cores about 0.83, so **both are still missed**. Three loops and flushes at once reach 0.58, for 45% more CPU.
+Other work on the request path has since raised that median again, and [further loads](untuned-loads.md) show a longer tail for polls and for a flood's first second.
+
+The rule for relayed polls was built a little differently from its trial. It counts from the last urgent packet and not from any, so that polls never wait on a link that carries no writes. We didn't time that difference by itself.
