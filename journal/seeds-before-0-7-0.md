@@ -102,3 +102,11 @@ Four of those were tried on e9c11fd5, where their seeds still take their courses
 | `machine.rs` | It follows a real node that leaves a cell and runs on. That was judged from the model's code alone. |
 
 What remained of bug 2703 was a fault and no assumption. It is [bug 2960](bugs/2960-first-write-seems-a-tick-younger.md).
+
+The whole suite passed on 1a06475d. With the fix for bug 2960 one test failed, which led to [bug 2961](bugs/2961-leader-keeps-dead-answers.md). These fresh seeds were of every kind but `--keep`, and none failed. They are too few to show a rate below one in 10,000.
+
+| engine | first seed | seeds |
+| --- | --- | --- |
+| 1a06475d | 940000000 | 3,500 |
+| 4665b38f, with the narrower excuses and the fix for bug 2960 | 941000000 | 10,740 |
+| 0acabc45, with those and the fix for bug 2961 | 942000000 | 25,060 |
