@@ -41,12 +41,19 @@ impl Floating {
     pub(super) fn heed_demand(&mut self, peers: &mut CellPeers) {
         let former = self.recalls.deafness.take();
         let sought_at = PEERS.map(|it| self.is_sought_at(peers.host, peers.consensus, it));
-        if !sought_at.contains(&true)
-            || !self.is_claimed()
+        if !self.is_claimed()
             || self.recalls.is_abandoned
             || self.standing.demand != Demand::None
             || self.standing.readiness != Readiness::Ready
         {
+            return;
+        }
+        // While its probe is under way, a peer says that the address isn't sought.
+        let is_probing = former.is_some_and(|it| {
+            matches!(it.step, Step::PeersProbe { .. }) && !peers.host.has_come(it.until)
+        });
+        if is_probing || !sought_at.contains(&true) {
+            self.recalls.deafness = former.filter(|_| is_probing);
             return;
         }
         let now = peers.host.instant();
