@@ -94,7 +94,7 @@ mod tests {
     #[test]
     fn a_loop_that_is_busy_but_keeps_up_has_none_even_after_a_stall() {
         let mut period = Period::new(MS * 50);
-        period.handle_turn(Instant(0), Instant(0) + MS * 40, true);
+        period.handle_turn(Instant(0), Instant(0) + MS * 60, true);
         assert_eq!(run(&mut period, 500, 100, false), 0);
     }
 
