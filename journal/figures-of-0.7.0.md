@@ -57,3 +57,30 @@ Named constants of type `Duration` went from 323 to 330.
 
 The prototype of the first three rules had removed 860 lines, and we took that for the result. It lacked the list of unprobed hosts, the budget for probes and the advice in `status`, which took most of that back.
 A refusal needs a setting, a check, a note in the chain and a message, and together those are as long as the guess that they replace. The second connection and the readers of breaks are new, and replaced almost nothing.
+
+## After the work on speed
+
+Commit 2e375187 has [no rests and a shared thread](loops-share-a-thread.md), and [the timetable](timetable.md). It ran in turn with 0.6.0, three times each, on an idle machine with 32 AMD EPYC cores and one disk.
+Both were built as a release is, and met the same simulators. Answers were checked, and logs were not. **Only a flood's cores meet their target.**
+
+| | 0.6.0 | 2e375187 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| Halls on three nodes of two cores | 2; 1.75; 2.25 | 2.5; 2.5; 2.5 | 1.25 | 2 |
+| The same with legacy controllers | 1.25; 1; 1 | 1.5; 1.25; 1.5 | 1.5 | 2 |
+| A hall's flood: p50, ms | 1.64; 1.65; 1.57 | 1.09; 1.11; 1.05 | 0.66 | 0.55 |
+| Its p99.9 | 10.2; 7.6; 8.1 | 10.7; 12.2; 9.8 | **1.33** | 1.0 |
+| Its cores | 5.53; 5.44; 5.36 | 5.98; 5.97; 5.97 | 1.10 | 1.1 |
+| A normal hall: p50 | 1.89; 1.90; 1.80 | 1.56; 1.56; 1.53 | 0.83 | 0.8 |
+| Its cores | 2.57; 2.60; 2.33 | 2.10; 2.08; 2.02 | 0.81 | 0.7 |
+| 27 nodes, 150,000 writes: p50 | 12.3; 12.4; 11.5 | 13.4; 12.4; 12.5 | 1.02 | 0.6 |
+| Their cores | 11.3; 11.6; 11.2 | 13.4; 12.5; 12.2 | **1.11** | 0.7 |
+| Their lost writes, % | 0.012; 0.007; 0.009 | 0.013; 0.001; 0.017 | | 0.01 at most |
+| 27 nodes, normal load: p50 | 9.7; 10.3; 10.0 | 10.8; 10.2; 10.4 | 1.04 | 0.6 |
+| Their cores | 7.75; 7.80; 7.68 | 8.12; 8.27; 8.42 | **1.07** | 0.7 |
+
+- **The gain in capacity is in polls.** A climb allows 0.01% of either to be lost. At 2.5 halls 0.6.0 lost no write and 0.04 to 0.24% of the polls, and the new code up to 0.003% of the writes and no poll, at twice the median.
+- **Past its capacity the new code loses more writes.** At 3 halls it lost 0.5 to 2.3%, against 0.3% in the one run of 0.6.0. At 1.75 legacy halls it lost 0.12 to 0.44%, against 0.007% in one run, which lost a tenth of the polls instead.
+- **At 3.5 halls each run had one to three findings,** and the script doesn't say of what kind. We suppose that they are the late writes of [the timetable's entry](timetable.md#what-it-costs). 0.6.0 wasn't run at that load.
+- Crowded nodes still rest and have one loop, so nothing here helps the 27. We suppose that the new features account for their further CPU.
+
+Ten busy cores that lost 1% of the peers' packets lost 19 to 26% of a flood's writes with the timetable, 12% without it and 6% under 0.6.0. Those few runs shared their machine with builds, and should be repeated on an idle one.

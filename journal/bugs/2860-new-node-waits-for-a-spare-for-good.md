@@ -15,3 +15,6 @@ A copy from a spare no longer rules out a sole witness. The node starts its roun
 
 ## Test
 That test fails at seed 90 without the fix.
+
+## What is left
+A second reader found by the code that a copy with no spare still waits for a dead source, although the other peer vouches. That takes a restart of that peer's session during the copy, or a log that ends in an earlier term. It isn't staged.

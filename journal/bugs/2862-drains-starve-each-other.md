@@ -17,3 +17,6 @@ We could have let a quick run allow for the loop's own lateness instead. But tha
 
 ## Test
 That case, unchanged.
+
+## What is left
+A second reader pointed out that the drains have no share of their own. While 32 other looks are due in every turn, as turns of 2 ms allow, none is served. It isn't staged.
