@@ -73,14 +73,14 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 
 | part | entries |
 | --- | --- |
-| Stations | [A connection outlives its node](a-connection-outlives-its-node.md); [Kept connections: the kernel's side](kept-connections-in-the-kernel.md); [What a close settles, and when a drop may be told](closes-and-refusals.md); [A connection's order is kept where it arrives](connection-order.md); [Knowing that a station has had its answer](deliveries.md); [Late answers to stations without ids](late-answers.md); [How long a poll waits for a write](polls-behind-writes.md); [Proving the judge of repeats from outside](proving-the-judge.md); [Small TCP stacks and firewalls](small-stacks-and-firewalls.md); [Station rules](station-rules.md); [Other protocols, logged as connections](other-protocols.md); [Four faults at the edges of the gate](renames-moves-resends-and-denials.md) |
-| Controllers | [An interlock](interlock.md); [A polite client](a-polite-client.md); [Bad polls and dead units](bad-polls-and-dead-units.md); [Carrying a controller's connection to the next leader](carrying-a-controllers-connection.md); [More connections for screens, and a write behind its own poll](screens-and-own-polls.md); [Three devices that were partly supposed](supposed-devices.md); [The line without I/O](line-without-io.md); [A missing acknowledgement](missing-acknowledgement.md); [Odd replies and dialects](odd-replies.md); [Knowing a follower's path without connecting](path-checks.md); [The probe never lapses](probe-never-lapses.md); [What a write's name means](layouts.md) |
-| Failures | [A node that keeps stalling gives its work away](stalling-nodes.md); [After a cold start each cell waits for its home node](cold-starts.md); [A cell's lead and addresses stay together](whole-cells.md); [Polls give way on starved nodes](starved-nodes.md); [A hall's faults against their targets](hall-targets.md); [What a failover costs on real processes](failover-cost.md); [Moving addresses in a hall's flood](moves-in-a-flood.md); [The polls that a last node lost](polls-after-an-outage.md); [Small machines that stall](stalling-machines.md); [Why three cells had most of a plant's loss](three-cells-and-a-hold.md); [A safe start for a cell](safe-start.md); [A kept write is compared with the log](kept-writes.md); [Peer links: threads for handshakes, and make before break](peer-links.md); [Six faults at the edges of a node](evidence-at-the-edges.md) |
-| Speed | [Loads that nobody tuned to](untuned-loads.md); [No rests, and one thread for a light load](loops-share-a-thread.md); [The timetable](timetable.md); [The baseline](baseline.md); [What passes between the nodes](between-the-nodes.md); [Waiting for memory](cache-misses.md); [What the store's signatures and sealing cost](cheap-signatures.md); [Where the gap to the floor lies, and three more designs](cold-caches.md); [What the stations' side costs](cost-of-the-stations-side.md); [Fewer bytes, flushes and cycles on the way to the disk](disk-path.md); [How often to seal, and how to copy history without hurting writes](sealing-and-catch-up.md); [What a request costs on the controllers' side](steady-lines.md); [Trimming the write path](trimming.md); [Where a write's time and CPU go](where-the-time-goes.md); [The console, search, verify, catch-up and restarts at ten times their size](other-paths.md) |
-| Figures | [The figures of release 0.1.0](figures-of-0.1.0.md); [The figures of release 0.2.0](figures-of-0.2.0.md); [The single-machine figures as they stood at 515d270](figures-of-515d270.md); [The figures of 0.3.0](figures-of-0.3.0.md); [What the fixes of 0.4.0 cost](figures-of-0.4.0.md) |
+| Stations | [A connection outlives its node](a-connection-outlives-its-node.md); [Why that is not the default](kept-connections-by-default.md); [Kept connections: the kernel's side](kept-connections-in-the-kernel.md); [What a close settles, and when a drop may be told](closes-and-refusals.md); [A connection's order is kept where it arrives](connection-order.md); [Knowing that a station has had its answer](deliveries.md); [Late answers to stations without ids](late-answers.md); [How long a poll waits for a write](polls-behind-writes.md); [Proving the judge of repeats from outside](proving-the-judge.md); [Small TCP stacks and firewalls](small-stacks-and-firewalls.md); [Station rules](station-rules.md); [Other protocols, logged as connections](other-protocols.md); [Four faults at the edges of the gate](renames-moves-resends-and-denials.md) |
+| Controllers | [An interlock](interlock.md); [Polls late in the scan](polls-late-in-the-scan.md); [A polite client](a-polite-client.md); [Bad polls and dead units](bad-polls-and-dead-units.md); [Carrying a controller's connection to the next leader](carrying-a-controllers-connection.md); [More connections for screens, and a write behind its own poll](screens-and-own-polls.md); [Three devices that were partly supposed](supposed-devices.md); [The line without I/O](line-without-io.md); [A missing acknowledgement](missing-acknowledgement.md); [Odd replies and dialects](odd-replies.md); [Knowing a follower's path without connecting](path-checks.md); [The probe never lapses](probe-never-lapses.md); [What a write's name means](layouts.md) |
+| Failures | [A stop goes cell by cell](a-stop-goes-cell-by-cell.md); [A node that keeps stalling gives its work away](stalling-nodes.md); [After a cold start each cell waits for its home node](cold-starts.md); [A cell's lead and addresses stay together](whole-cells.md); [Polls give way on starved nodes](starved-nodes.md); [A hall's faults against their targets](hall-targets.md); [What a failover costs on real processes](failover-cost.md); [Moving addresses in a hall's flood](moves-in-a-flood.md); [The polls that a last node lost](polls-after-an-outage.md); [Small machines that stall](stalling-machines.md); [Why three cells had most of a plant's loss](three-cells-and-a-hold.md); [A safe start for a cell](safe-start.md); [A kept write is compared with the log](kept-writes.md); [Peer links: threads for handshakes, and make before break](peer-links.md); [Six faults at the edges of a node](evidence-at-the-edges.md) |
+| Speed | [Loads that nobody tuned to](untuned-loads.md); [No rests, and one thread for a light load](loops-share-a-thread.md); [Full nodes, without the timetable](full-nodes.md); [A flood's first moments, and flushes that queue](first-second-of-a-flood.md); [The baseline](baseline.md); [What passes between the nodes](between-the-nodes.md); [Waiting for memory](cache-misses.md); [What the store's signatures and sealing cost](cheap-signatures.md); [Where the gap to the floor lies, and three more designs](cold-caches.md); [What the stations' side costs](cost-of-the-stations-side.md); [Fewer bytes, flushes and cycles on the way to the disk](disk-path.md); [How often to seal, and how to copy history without hurting writes](sealing-and-catch-up.md); [What a request costs on the controllers' side](steady-lines.md); [Trimming the write path](trimming.md); [Where a write's time and CPU go](where-the-time-goes.md); [The console, search, verify, catch-up and restarts at ten times their size](other-paths.md) |
+| Figures | [The whole plant with 0.7.0](plant-of-0.7.0.md); [The figures of release 0.1.0](figures-of-0.1.0.md); [The figures of release 0.2.0](figures-of-0.2.0.md); [The single-machine figures as they stood at 515d270](figures-of-515d270.md); [The figures of 0.3.0](figures-of-0.3.0.md); [What the fixes of 0.4.0 cost](figures-of-0.4.0.md) |
 | Audit | [Searching by time, and folding in late outcomes](audit-search.md); [Missing is not false](missing-is-not-false.md); [Past names, pages and the room that readers get](names-pages-and-readers.md); [Old values, long exports, and how long the console takes](old-values-and-console-times.md); [A node believes only what its key shows](own-signatures.md); [Searching the whole plant](plant-search.md); [Reading other programs' tag lists](tag-lists.md); [Reading each record with the tags of its day](tags-of-the-day.md); [What a line of a search may claim](what-a-line-claims.md) |
 | Running a plant | [The admin port on a hostile network](admin-port.md); [Where the console's counts come from](console-counts.md); [Targets and a dashboard](dashboard.md); [Importing a spreadsheet without guessing](import.md); [Saying why requests were lost](lost-time.md); [Giving people names](named-tokens.md); [Finding the node that missed a change](old-files.md); [Limits on the plant file](plant-file-limits.md); [A walk through the manual, and the chores of 380 cells](rollout-chores.md); [`status` passes only on evidence](status-needs-evidence.md); [A second record format that released nodes can live beside](record-format-2.md); [Upgrading a running cell from 0.2.0](upgrade-from-0.2.0.md) |
-| Tests and reviews | [The independent check of speed and failover](check-of-speed-and-failover.md); [The seeds before release 0.7.0](seeds-before-0-7-0.md); [What the seeds that fail have in common](a-million-seeds.md); [What the code assumes about Modbus, Linux and its libraries](assumptions.md); [The independent check of 0.5.0](check-of-0.5.0.md); [Splitting the replica](engine-shape.md); [One library for each job, and no code for old peers](one-of-each.md); [A quick CI](quick-ci.md); [Real stations in the simulator](real-stations-in-the-simulator.md); [An independent review of the code](review.md); [A review of the code that the simulator does not run](review-of-the-io.md); [The simulated plant and its checker](simulated-plant.md); [Faults that the campaign could not make](stalls-slews-and-clients.md); [The stream's rules, checked before they were built](stream-model.md); [Tests on noisy machines](tests-on-noisy-machines.md) |
+| Tests and reviews | [The independent check of 0.7.0](check-of-0.7.0.md); [The independent check of speed and failover](check-of-speed-and-failover.md); [The seeds before release 0.7.0](seeds-before-0-7-0.md); [What the seeds that fail have in common](a-million-seeds.md); [What the code assumes about Modbus, Linux and its libraries](assumptions.md); [The independent check of 0.5.0](check-of-0.5.0.md); [Splitting the replica](engine-shape.md); [One library for each job, and no code for old peers](one-of-each.md); [A quick CI](quick-ci.md); [Real stations in the simulator](real-stations-in-the-simulator.md); [An independent review of the code](review.md); [A review of the code that the simulator does not run](review-of-the-io.md); [The simulated plant and its checker](simulated-plant.md); [Faults that the campaign could not make](stalls-slews-and-clients.md); [The stream's rules, checked before they were built](stream-model.md); [Tests on noisy machines](tests-on-noisy-machines.md) |
 
 ## The failures that teach most
 
@@ -107,9 +107,18 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | [keepalived](floating-address.md) | [Addresses that the nodes move themselves](addresses.md) |
 | [Two loops on a tick](event-loops.md), and [one loop with sending threads](one-loop.md) | [Several loops](several-loops.md) |
 | [Shedding at each port](overload.md) | [One rule for overload](one-rule-for-overload.md), as [later](crowded-machines.md) [amended](capacity.md#the-rule) |
-| [Refusing polls in an overload](one-rule-for-overload.md) | [Deferring them](deferred-polls.md) |
+| [Refusing polls in an overload](one-rule-for-overload.md), with [an exception after an outage](polls-after-an-outage.md) | [Deferring them](deferred-polls.md) |
 | [Lists of unreported writes](resends.md) | [Receipts in the chain](repeats-from-the-chain.md) |
 | [Guesses about each station's host](backlogs.md) | [Each connection's own proof](a-write-proves-its-age.md) |
+| [Receipts that excuse the device's time](deliveries.md), [late answers that do](late-answers.md), and [a guess at why an id comes again](one-id.md) | [One timeout, and spent ids](receipts-and-spent-ids.md) |
+| Guesses at [silences](replies-without-ids.md), [exception 5](owed-until-the-last-reply.md) and [echoes](echoes-and-unread-bodies.md) | [A line that never guesses](a-line-never-guesses.md) |
+| [Working out which writer is in command](watchdogs.md) | [Writers aren't ranked](writers-are-not-ranked.md) |
+| [The nodes' notes of absences](guarded-time.md) | [Breaks](breaks.md), and [two nodes' evidence for the end of a bypass](bypasses.md) |
+| [Passing an unsealed export or a folder's end](sealed-exports.md) | [No verdict on one party's word](one-partys-word.md) |
+| [A connection's order in several lists](connection-order.md) | [One ring](one-ring-for-a-connection.md) |
+| [A line that visits its cell](steady-lines.md) | [One queue for a device](one-queue-for-a-device.md) |
+| [The timetable](timetable.md) | [Rules that follow the backlog](full-nodes.md) |
+| [Rests between turns](rests-and-flushes.md) | [None while there are cores to spare](loops-share-a-thread.md) |
 
 The files named `figures-of-…` keep each version's measurements, such as [those of 0.5.0](figures-of-0.5.0.md), and [plant-reports](plant-reports) has the raw reports of large runs. [The page on performance](../docs/reference/performance.md) has today's.
 

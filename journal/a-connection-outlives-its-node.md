@@ -64,6 +64,8 @@ The price is that a request which is in hand as its node fails is repeated after
 - A withheld acknowledgement was forgotten, so Nagle's rule kept a write unseen ([bug 2940](bugs/2940-withheld-acknowledgement-is-forgotten.md)).
 
 ## What remains
+[A later entry](kept-connections-by-default.md) has changed some of this, and says why the default stays.
+
 - **A pipeline without TCP timestamps is reset,** in 80 of 80 rounds. The former holder may still send replies, which could overlap the heir's in the middle of a frame. A filter that fences all segments by a lease would leave only a stalled link.
 - **With one request open,** such a station can still get a garbled header, if the heir gives an exception and the former holder's longer answer follows it.
 - **A write that follows a takeover within a few milliseconds is dropped,** since the drain hasn't ended. A client that splits its frames lost one in 32 of 40 pauses and kills. We infer that cause, and didn't trace it.

@@ -33,6 +33,21 @@ On Linux before 6.15, a device that delays its acknowledgement of the FIN can ke
 
 A takeover from a paused or lost leader is still a reset, since a write may be open.
 
+### A kill behind a source address
+The linger of zero on the shared port still ended jsmodbus at a kill (bug 3162).
+
+| option | verdict |
+| --- | --- |
+| Have the fence turn the kill's reset into a FIN | It leaves no socket behind. But the fence would then change packets, and can't see whether the device has closed first. |
+| Shorten the life of the closing socket | Its timeout must be set before the kill, and would then end live connections too. |
+| Reset that socket with a forged segment | The next process doesn't know its numbers. |
+| **End it with `SOCK_DESTROY`, once a handshake finds the port taken** | Chosen, and the only one that was built. Only a socket that no process has is ended. |
+
+Not every kernel has that call, and as we recall, some older ones take it and keep a socket whose FIN is unanswered. So a node tries it at its start, on loopback, and keeps the linger if that fails. We ran only a kernel that passes.
+It also keeps the linger for a device that has ever closed a connection, since a FIN that crossed the device's would leave that in `TIME_WAIT`.
+
+Real jsmodbus then outlived five kills, with and without timestamps, where it had died of the first. Two campaigns of 24 kills with both kinds of address were clean.
+
 ## Connecting
 A pause of a sixteenth of the outage suits a cut path, where the device sees nothing. It stays for handshakes that get no answer. Once the device answers, each try costs it something.
 

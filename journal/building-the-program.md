@@ -72,7 +72,19 @@ and a search with another filter 0.48 to 0.54 against 0.59 to 0.64. **It has no 
 | Thin LTO for the instrumented program | It takes under 3 minutes, where a fat build takes 6, and the functions keep their names. |
 | `llvm-profdata` from Debian | It must match the compiler's LLVM, and the package is built on Debian anyway. |
 
-CI doesn't run the script, which would double its time. A plain `cargo build` is unchanged.
+CI doesn't run the script, which would double its time.
+
+## A quicker release build
+
+By 0.7.0, the README's first command took 7 to 10 minutes on 32 cores. With fat LTO and one unit, one core optimises the whole program while the others idle.
+
+| option | why or why not |
+| --- | --- |
+| Thin LTO, 16 units and no line tables in `release`, and the old settings in a profile `production` for the package | Chosen. It takes 1,325 s of CPU, which spread over the cores. On 22 cores at a load average of 90, that was 258 s, of which the last link took 107. |
+| No LTO | By the first table, a node's user time rises by half. With thin LTO it rises by a seventh, which is a twentieth of all its CPU. |
+| Keep `release`, and name a quicker profile in the README | Whoever types `cargo install` or `cargo build --release` by habit would still wait ten minutes. |
+
+So `cargo install` gives the quicker build, and `cargo install --profile production` the old one. The package's settings are unchanged. Cargo reserves the name `package` for itself.
 
 ## What is left
 

@@ -45,4 +45,4 @@ In the simulator, a connection that is carried with an open write makes that wri
 ## Cost
 Three small messages for each controller and move. Nothing is on a request's path. A device that answers only the old machine costs its first write a fifth of the deadline.
 A move still makes a new connection if a request outlasts the successor's wait, which is half a deadline while requests wait there.
-So does a move [within a minute of a controller's outage](bugs/2882-quick-second-move-ends-a-drives-connection.md), at times. A device without ids lost its connection at each of 12 planned stops under steady writers, where its line also stops for over a second.
+So did a move [within a minute of a controller's outage](bugs/2882-quick-second-move-ends-a-drives-connection.md), at times, which is fixed. A device without ids lost its connection at each of 12 planned stops under steady writers, where its line also stops for over a second.

@@ -66,6 +66,9 @@ The new holder could date such a write as an heir does. That isn't built, and th
 The plant's checker would take such a write for one that was held up on the way in, if its capture saw it arrive. But in all three rounds with floating addresses that we looked at, the capture saw no write reach a node.
 `tap` in `faults/capture.rs` connects its raw socket, which binds it to the node's own address. We left that, since mending it changes which rounds pass.
 
+Both have since been mended. [Bug 2900](bugs/2900-repeat-after-a-planned-move-looks-fresh.md) has its fix, and the tap picks its sender by a filter. Two rounds of 105 faults with both kinds of address were then clean, with the capture seeing writes reach the nodes.
+On ten idle cores, 40 planned stops lost none of 30,013 writes.
+
 ### Outages in an overload
 The stations sent 26,000 writes and up to 160,000 polls a second, and waited for no reply. During one restart, two cells each had a controller that got no write for 2.5 s.
 In the cell that we traced, writes lay in their sockets for over a second and were dropped as `late`, as some were before the restart. We suspect that unanswered polls had filled those connections.

@@ -1,5 +1,7 @@
 # Knowing that a station has had its answer
 
+The evidence for each verdict was replaced in 0.7.0 by [one rule for receipts](receipts-and-spent-ids.md).
+
 ## Problem
 A repeat can be judged from the chain only if the chain says which answers arrived. Only the station's node can know that, and asking the kernel after each write would add a system call to each.
 

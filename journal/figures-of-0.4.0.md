@@ -103,7 +103,7 @@ Builds without LTO of an hour earlier were slower: a 99th percentile of 5.4 to 7
 ## Why those polls were lost
 
 We first blamed the fixes between 2c64596 and 628560c, since the earlier commit had lost none with a source address. On another machine it lost 14, 520 and 919.
-The losses lay on one node at a time, across dozens of connections, and spared the writes. That is how [polls give way](../docs/internals/limits.md#queues-and-overload) when a loop falls behind.
+The losses lay on one node at a time, across dozens of connections, and spared the writes. That is how [polls give way](../docs/reference/limits.md#queues-and-overload) when a loop falls behind.
 
 Builds without LTO then printed a line for each poll that was refused for that reason, in three alternating runs with a source address on a busier host.
 

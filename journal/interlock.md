@@ -59,6 +59,6 @@ On real processes, `start_needs_its_setpoints.py fault` started 39 of 49 lots th
 - **Masks that only clear bits are a Stop.** Others start if they can give the start's value.
 
 ## Known gaps
-- A record doesn't say whether its write came by the floating address. So a planned move also hands on the setpoints that came by the holder's own address, and a later loss of that node isn't held against them.
+- A record doesn't say whether its write came by the floating address. So a planned move also hands on the setpoints that came by the holder's own address, and a later loss of that node isn't held against them. That has since been [fixed](bugs/3300-planned-move-vouches-for-own-port.md).
 - A device that is listed twice in a cell has separate setpoints under each name.
 - `doctor` goes by the pauses between writes, and may take a cyclic writer for a recipe. It therefore only advises.

@@ -38,6 +38,8 @@ A filter has no timer, so it can't wait to see whether the loop wakes. An idle l
 
 ## A flood lost writes to the filter
 
+[A later entry](kept-connections-by-default.md#a-withheld-acknowledgement) has replaced the probes of this section.
+
 A write that may have waited in its station for a withheld acknowledgement counts from then. In a full hall's flood on ten cores, which the nodes, the stations and the controllers shared, `"reset"` lost no write and `"keep"` lost 1 to 9%.
 I suspected the copies, but a profile gave them under 1% of the time. Two switches found the cause, in one run each of 66,455 writes:
 

@@ -1,5 +1,7 @@
 # Late answers to stations without ids
 
+This rule was replaced in 0.7.0. A reply now leaves [within four fifths of its station's timeout](../docs/internals/repeats.md#no-late-reply-leaves-without-an-id), whoever took the time.
+
 ## Problem
 A station that speaks RTU or repeats its id takes any reply for that of its newest request. If an answer comes after its timeout and before its next request, it stays one behind.
 Nothing on the wire shows that timeout, but it was chosen for the device. So the gate must not add much to the device's time, or must keep the answer back.

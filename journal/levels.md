@@ -78,7 +78,9 @@ Another model ran three release builds side by side on a machine with a load of 
 With six cores to themselves, in one run each of 18 restarts at the full load, the three lost 0, 0 and 62 writes, the last in four bursts.
 
 ## Freezing the bytes
-Examples that someone writes miss the variant that is added later, and the private types were being rewritten on the same day. A schema from serde's reflection would miss hand-made encodings. So a search makes the examples: it changes one byte after another, and keeps those whose `Debug` text shows a new pair of names. It takes under a second for each type. It found no write record, since that has rules across fields, so records keep their written examples. JSON as the text broke type inference in other unit tests, through `serde_json`'s `PartialEq` for numbers.
+Examples that someone writes miss the variant that is added later, and the private types were being rewritten on the same day. A schema from serde's reflection would miss hand-made encodings. So a search makes the examples: it changes one byte after another, and keeps those whose `Debug` text shows a new pair of names. It takes under a second for each type. It found no write record, since that has rules across fields, so the examples of records began with some random ones. JSON as the text broke type inference in other unit tests, through `serde_json`'s `PartialEq` for numbers.
+
+Writing the files again after each change had become a habit, and would also have erased a released line. So a release keeps a copy that no command writes. A digest would be smaller, but couldn't say which line had changed, and git stores equal files once.
 
 ## Wrong guesses and failures
 - The first try at all the restarts ran on the shared cores, at the highest priority. The generator's own 90th percentile was 20 ms late, 4% of the writes were lost, and one counted as late: by its record, it reached its node 78 ms after its send, left 28 ms later, and was received at once. The checker can't vouch for a record's time at a floating address, so it counted all 105 ms. Priority didn't protect it.
@@ -87,3 +89,11 @@ Examples that someone writes miss the variant that is added later, and the priva
 
 ## Cost
 Two bytes in each status, and one comparison when a leader looks at its cell. Nothing is on a request's path. Each release must keep the code for one earlier level, and `apply` of the next version must hold back newer revisions until all nodes are confirmed. 0.7.0 can't do that for it.
+
+## The last upgrade with a stop, by the changelog
+
+A model took the changelog's steps three times, with the packages of 0.6.0 and 0.7.0 in four Debian roots and their own networks. The cell had a source address, 5,000 writes, two revisions, an archive, an export, a proof, a witness and a feed.
+No systemd ran there, so the unit's commands were run by hand, with its user and capabilities.
+
+Afterwards all of those verified. A node of 0.7.0 that was started early said why it waited, and its folder stayed as it was.
+Writes stopped for 0.8, 3.0 and 3.9 s on a busy machine, where we had expected a second or two. In the longest, the last node of 0.6.0 waited 3 s for a handover, which its upgraded peers couldn't take.

@@ -62,6 +62,7 @@ The second series has fat LTO, as a release does, and the shared thread as it is
 
 - **A loop rests only where other work shares its cores.**
 - **Loops share the first one's thread while each is busy for less than its part of one core.** They part when that thread has been over four fifths busy for a few milliseconds, or as soon as one is behind, rests or is told to stop.
+  They [now share only on a node with over two cores](first-second-of-a-flood.md#bursts-on-two-cores).
   Cells, engines and links stay as they are, so a change costs two wake-ups and no peer can tell.
 - **While requests overlap, a relayed poll and its answer wait for a packet that leaves anyway, up to 2 ms after the last urgent one.** A poll's median in a normal hall rises from 0.85 to 1.3 ms. A lone station's polls wait for nothing.
 

@@ -1,5 +1,7 @@
 # Replies under one id
 
+What follows a missing reply was replaced in 0.7.0 by [spent ids](receipts-and-spent-ids.md).
+
 ## Problem
 A station that sends a second request under one id has either given up the first, or goes by the order of the replies. The first kind must not get the old reply, and the second must not go without it.
 Release 0.4.0 guessed which it was, and kept the connection. The fixes of bugs 460, 463 and 475 each added a case to that guess, and bugs 408, 463 and 479 stayed open. One of the cases made [a retry run twice](bugs/482-pipelined-retry-gets-no-answer.md).

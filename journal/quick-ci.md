@@ -49,3 +49,27 @@ Our first order put the planted bugs after the simulator. They had caught none a
 The lane that waits takes 19 minutes with its cores mostly idle, so it should next run more cases at once. The other lane would then need those cores too.
 
 That run also showed that three planted bugs had named tests which caught them only by the luck of a seed. Other scripts still caught each, and the patches now name those.
+
+## Under twenty minutes
+
+Before 0.7.0 the run took 1,345 s on an idle machine. Two paths were too long: 1,300 s for the real nodes, and 1,136 s for the planted bugs.
+The machine was shared while these changes were made, so each gain comes from a piece that was run alone, or from the idle run's times.
+
+| change | gain by itself |
+| --- | --- |
+| The real nodes wait for the build, and no longer for the linters. Those run in memory, at low priority. | 70 s, and the build gets more of the cores. A `sync` takes the place of that pause, in which the build's writes reached the disk. |
+| Twelve fault cases at once on 16 cores, in place of eight | The cases take 3,875 s in all, so 484 s become 323. At a load average of 100, twelve at once took 419 s and under 8 minutes of counted CPU. One of 328 could not be staged there. |
+| The ten longest cases start first. | Up to a minute, since two of them had come last in the alphabet. |
+| The Rust tests that need the disk alone run first. | Not measured. The first of them had held up all others until a test of over two minutes ended. |
+| The auditor's model test runs beside the simulator, in memory. | It takes many minutes of CPU, and would now have run beside more tests of real nodes. |
+| Each copy of the tree appears at one path. | The compiler drops its incremental cache when the path changes. A first rebuild of one crate took 16 s of CPU at a new path, and 3 s at the old. Each of eight copies had so built the simulator's crates again, for 340 s. |
+| The runs without a bug are shared among the copies, as are the 52 bugs outside the simulator. | Both had gone one after another, and those 52 were the tail. Each copy now has its own network. |
+| The one bug that needs the whole program builds it apart, and unoptimised. | The other bugs no longer wait for that build. |
+| The install from git builds a release, as a user's does. | None, but it now checks the build that users get. |
+
+Our guess was that the planted bugs should all build unoptimised. But a rebuild after one changed line takes 12 s of CPU, and unoptimised 10, while the tests then take nine times as long.
+We also left the computing off the idle cores of the real nodes, even at the lowest priority, since one starved node costs a whole run.
+
+Every step now runs even if an earlier one has failed, but for the install and the build. The run ends with a line for each.
+
+`.ci/run quick` now has 927 tests. With its build of the logic it took 1,113 s of CPU, and 255 s on five threads of a busy machine. Its longest test took 61 s there. We infer about two minutes on 32 idle cores.

@@ -1,5 +1,7 @@
 # Receipts need evidence, and answers stay on their connections
 
+The times within which an answer earns a receipt were replaced in 0.7.0 by [one rule](receipts-and-spent-ids.md), and the question before a timeout by [a proof](a-line-never-guesses.md).
+
 ## The problem
 
 Models that tested 0.5.0 had a command confirmed that never ran (bug 1301), and found a dozen ways to run one twice (1302 to 1305) or to call one dropped that had run (1306).

@@ -25,7 +25,7 @@ These were weighed by reasoning. None costs measurable time, since all the new r
 The peer protocol and the write-ahead log go to 6 with it. Nodes of different versions refuse each other, as before.
 
 ## What it is to hold
-A fact gets its record only with the fix that reads it. [The formats](../docs/internals/formats.md) list those that exist.
+A fact gets its record only with the fix that reads it. [The formats](../docs/reference/formats.md) list those that exist.
 
 | fact | bugs | kinds |
 | --- | --- | --- |

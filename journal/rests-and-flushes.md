@@ -1,5 +1,7 @@
 # Rests and flushes
 
+The rests on a machine with cores to spare have since been [removed](loops-share-a-thread.md).
+
 ## The aim
 
 A flood's median should be 0.55 of 0.6.0's at 1.1 of its cores, and a normal hall's 0.8 at 0.7. **Both are missed.**

@@ -61,3 +61,26 @@ The others have two histories that look the same: the impatient station, the pro
 ## What was restored
 
 The old limits are back for the refusals after a flood (400 ms), the cut link (500 ms) and the repeated write (270 ms). The product misses all three, so they are expected failures of bugs [2360](bugs/2360-refusals-outlast-a-flood.md), [2361](bugs/2361-cut-link-strands-a-node.md) and [940](bugs/940-one-lost-packet-passes-for-a-cut.md), beside the wider tests. Short stalls may cost no poll again. That holds for requests 0.1 ms apart, and is an expected failure of bug 501 for those that are read together. The test of distant nodes has its fixed seed, and their failed elections are [bug 2362](bugs/2362-distant-nodes-elect-nobody.md). `…notice_no_move` excuses a poll only for a later write of its registers that has waited a third of the deadline. 1370's case compares `retry_of` with the first run's index, and 0.6.0's export is checked with its seal. Those three pass. This paragraph doesn't cover the campaign's checker, the fixes or the assumptions.
+
+## The last day's changes
+A model that had written none of them read every test, checker and step of CI that changed after commit 9187eef8. **Three are looser, each for a sound reason, and none was restored.**
+
+| what changed | verdict | why |
+| --- | --- | --- |
+| `a_timetable_carries_more`, now in `full_nodes.rs` | **Looser** | The same load may lose 14% of its polls in place of 9%, and still no write. That is the [measured price](full-nodes.md) of removing the timetable. The entry has 13% for a like load, and the test's comment 19% without the rule, so the bound still tells them apart. The load and the other two tests are unchanged. |
+| The timetable's ten unit tests | Gone with their code | Two new tests in `full_nodes.rs` cover the rules that replace it. |
+| The test of a stop's moves in `handover.rs` | **Looser in time,** stricter in order | A stop of 63 cells may take 2.3 s in place of 0.9, since cells now move one after another. It checks that at every step. No test covers a stop whose turns all run out, and that hid [bug 3341](bugs/3341-a-stop-is-cut-off-before-its-last-turn.md). |
+| Bug 2942's test in `closes.rs` | As strict, but for one line | It demands the next connection at the first try, which is what the missing socket stood for. The test beside it allows a reset whenever `can_free_ports` says no, so it can't show that this function is wrong. |
+| The model's end of a node that leaves a cell | **Looser,** and right | It waits for replies that are ready to send, and not for those that gather. A planned stop of the whole node is judged as before. |
+| The model's answers to functions 1 and 2 | Stricter | They have their true size. |
+| Bug 2943's test in `kept.rs` | Stricter | It was an expected failure, and now demands that the log accounts for exactly the writes that came. |
+| The plant's capture | Stricter | It now sees what is sent to floating addresses, and takes a segment's first arrival. |
+| `readers.rs` of the line | As strict | Two tests wait one scan first, so that their poll is still at the device when the write comes. No limit changed. |
+| `released.rs` | As strict | Each earlier release is held to the same things, and format 7 joins them. |
+| The station's rig, `moves.rs` and `halls.rs` | As strict | Tests were only added. The rig now counts probes where it had panicked, but allows one only in a test that gives it a position. |
+| `browser.mjs`, and the fake loop in `threads/tests.rs` | As strict | One has a label's new words, and the other takes one order in each turn. |
+| The fault cases' runner | As strict | It runs 12 cases at once in CI in place of 8, and the long ones first. No limit changed, so the risk is a false failure. |
+| `planted/run` | As strict | It still needs every bug caught, and every set of tests to pass without a bug. |
+| `.ci/run` and `nextest.toml` | Stricter | It goes on after a failure, and installs a release build. Its two sets of Rust tests are a filter and its negation. |
+
+We ran `.ci/run` with a stub for each of its 18 steps. Each ran exactly once, and an error in the middle of any one made the whole run fail.

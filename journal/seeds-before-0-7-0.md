@@ -110,3 +110,61 @@ The whole suite passed on 1a06475d. With the fix for bug 2960 one test failed, w
 | 1a06475d | 940000000 | 3,500 |
 | 4665b38f, with the narrower excuses and the fix for bug 2960 | 941000000 | 10,740 |
 | 0acabc45, with those and the fix for bug 2961 | 942000000 | 25,060 |
+
+## A third reading
+A model that had written none of the seven narrowings read them in commit c87fc847. **Each only narrows, and none excuses a broken promise that we can construct.** Three are still a little wider than their reasons.
+
+| narrowing | verdict |
+| --- | --- |
+| A later equal poll's answer, a line without a leader, and `is_unseen` | As strict as the promises |
+| The last writes on new connections | It takes 1,001 unanswered writes, where the bar takes 1,024 drops. That concerns only service. |
+| An undated write | It counts all connections of a run, and not those of one loop at one time. The record must still say `undated`, as P2 has it, and 96,000 seeds never used the excuse. |
+| A poll behind a write after a pause | It allows a whole deadline before the write left, where nine tenths would do. That concerns only polls of other registers. |
+| `TrueBreaks` | It counts faults and not nodes, so two faults of one node within its window excuse a break. It does show that no single fault makes one. |
+
+The last change to the case `returning_holder_gives_its_address_up` only turned its expected failure into a pass. It shows its fault on 0.6.0, and none on the new code. It looks for words of `qgate status`, so it would pass in silence if those changed.
+
+## The seeds of the last day
+**The million was missed again.** Eight threads at the lowest priority on a full machine finished 185,500 fresh seeds of all ten kinds, and none on the release's own commit.
+
+| commit | first seed | seeds without `--keep` | failed | with `--keep` | failed |
+| --- | --- | --- | --- | --- | --- |
+| 9187eef8 | 950000000 | 91,900 | 2 | 4,800 | 6 |
+| 977b8b20 | 951000000 | 56,300 | 3 | 3,600 | 7 |
+| 6465b661 | 952000000 | 27,700 | 0 | 1,200 | 0 |
+
+Two more failed `Survival` in batches of `--keep` that didn't finish. One checker was changed for these.
+
+| seeds | checker | what happened | change |
+| --- | --- | --- | --- |
+| 950042003 | `OneReply` | The model stopped a node that was leaving its cell between an answer and the reply. | The model finishes that turn. |
+| `--slow` 950057762 | `Progress` | Writes were served after 2.7 s. We took it for the kind of 934010531, and didn't read it. | None |
+| `--lossy` 951044493 | `Progress` | A line without ids probed with function 1 for 5 s. The model's controller answered that in a wrong size, so no answer proved anything. By the code, a real device that did so would be probed 64 times. | The model gives the true size. The seed then passed, but on a later commit. |
+| `--slow` 951027965, `--lossy` 951045445 | `TrueConfirmations` | A station without ids timed out, went on using its connection, and took a reply that the network had delayed. | None. The promises assume that away, and the checker's excuse misses these two. |
+| `--keep` 951029339 | `NoStaleBacklog` | An abandoned write ran after its holder's pause. | The product, [bug 3002](bugs/3002-probes-end-a-drain-behind-unnoted-bytes.md) |
+| `--keep` 950029032 and 950039115 | `Progress` | In the first, a station without timestamps took a woken holder's exception 10, and its heir then discarded all its segments for 2.5 s. The second ends alike. | None from this run |
+| `--keep` 950009280, 950019012, 950029374, 951009027, 951048972 and 951059316 | `TrueOutcomes` | A logged wait was 1.2 to 1.7 ms too long. We traced the last, and the others no longer fail. | The checker, [bug 3340](bugs/3340-checker-takes-an-heir-for-the-proposer.md) |
+| `--keep` 950079334, 951029270, 951049024, 951059119 and 952029356 | `Survival` | A connection broke in a lone fault. | None. Three are read below. |
+| `--keep` 950009422 | `OnlyRepeatsHeldBack` | A retry was held back, although its first try had been dropped around a takeover. | None. It looks like [bug 3125](bugs/3125-heir-holds-back-a-dropped-writes-retry.md), and no longer fails. |
+| `--keep` 950079190 | None | It ran for over two minutes, and was stopped. A profile has most of that in `Commands::compare`, which lists all equal attempts for each suspect, and this seed floods a cell with repeats. | None |
+
+Seed 3121381 of `--keep`, from another run, was [bug 3001](bugs/3001-pipeline-behind-a-retry-is-a-reply-behind.md).
+
+## The seeds after the last merges
+The simulator's own tests passed on each of these builds. The machine was full, so the counts are small.
+
+| build | first seed | seeds without `--keep` | failed | with `--keep` | failed |
+| --- | --- | --- | --- | --- | --- |
+| bd92bc2a | 953000000 | 26,900 | 0 | 1,200 | 2 |
+| The logic of 98628d97 | 954000000 | 35,500 | 1 | 1,800 | 4 |
+| The same with the fix for bug 3342 | 955000000 | 8,900 | 0 | 0 | 0 |
+
+| seeds | checker | what happened | change |
+| --- | --- | --- | --- |
+| `--keep` 954019428 | `KeptInTime` | **A write ran after 59.6 ms.** | None. It is the open [bug 3343](bugs/3343-heir-runs-a-write-from-a-stalled-cable-late.md). |
+| `--slow` 954007635 | A panic | A loop spun on its line's timer. | The product, [bug 3342](bugs/3342-a-closed-connection-for-polls-spins-the-loop.md) |
+| `--keep` 953019099 | `TrueOutcomes` | A wait seemed 1.2 ms too long. | The checker, bug 3340 |
+| `--keep` 950079334 | `Survival` | The model's power cut lasted 0.9 ms. The holder was back before anybody missed it, so there was no heir. | None. No machine starts so fast. |
+| `--keep` 951049024, 952029356 and 953009055 | `Survival` | The heir kept the connection, but dropped its writes, since the controller takes one connection and the cell has no source address. When the former holder returned, the address went back without that connection. The station of the second waited a second for its reset. | None. We infer that a holder which can't reach its controller gets no time for a handover. |
+| `--keep` 954028935 and 954029279 | `Survival` | A connection broke in a lone power cut. | **Not traced** |
+| `--keep` 954029455 | `OnlyRepeatsHeldBack` | It has the words of bug 3125. | **Not traced** |

@@ -20,5 +20,6 @@ A successor already resets each handshake that goes unanswered, for lwIP's sake.
 | Overhear the answers that a switch floods once the old port is down | It needs promiscuous mode, and does nothing for a paused leader. |
 | Send from the lost leader's hardware address | Port security would shut the port. |
 | Tell the followers the connection's numbers | They would be out of date by hundreds of requests, and each guess is a reset. |
+| Have the leader exempt the device from the source address by itself | A stalled link looks the same. The order of writes would then rest on `transit_max_ms`, without the plant's consent. |
 
 None was built, so the bug stays open. The first two together would cover most of it.

@@ -57,3 +57,18 @@ One correction named an option that `report` doesn't have, so check a reader's c
 
 ## What is left
 `qgate archive` still prints "released" for offloaded segments, and a stored file has that name. The internals are nearly three times as long as the users' pages, and nothing but the check of links keeps the two in step.
+
+## The internals for 0.7.0
+The internals had grown to 47,000 words on 26 pages, because every case that the manual had no room for went there. They had three readers by then: an operator who looks up an exit code, an auditor who writes a verifier, and an engineer who wants to know what must not break. The last was served worst. The page on devices gave each pause and threshold, and had no sentence on why a probe takes more than one read.
+
+| option | verdict |
+| --- | --- |
+| Shorten every page by half. | The sentences were already too short to follow, and a table of fields can't be halved. |
+| Delete all but the invariants. | The formats, the fields and the cures for failed runs stand nowhere else, and the manual links to them. |
+| Split by reader, and cut what the code says. | Chosen. |
+
+The internals now have about 17,500 words. Each page gives invariants with their reasons, and names the module whose first comment has the rest. About 20,500 words went to twelve pages of `docs/reference`, of which the formats are 5,700. So only a fifth of the text was cut. That was mostly thresholds that are named constants in the code, steps that only narrated it, and the behaviour of versions before 0.7.0. The old pages are in commit 9187eef8.
+
+A script looked up every path and function of the old pages in the code, and found all of them. Two facts were wrong all the same. The formats gave the frame `F` to record formats 5 and 6 alone, although format 7 uses it too. The rule for the number of loops left out that a cell with floating addresses counts twice.
+
+One measurement stood only on those pages. For each million writes in a cell, `draft-rules` took about 3 s on that cell's nodes, and `diff` 4 to 10 s on the administrator's computer.

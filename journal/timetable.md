@@ -1,5 +1,7 @@
 # The timetable
 
+**It was taken out before 0.7.0.** [Full nodes](full-nodes.md) says why.
+
 ## The aim, and the result
 
 Three nodes of two cores should carry twice the halls of 0.6.0, and lose at most 0.01% of the writes and polls. **That is missed, for both kinds of controller.**
@@ -83,7 +85,7 @@ At one legacy hall, a request took 52 to 53 µs with or without the timed readin
 
 ## What it costs
 
-- **A write may come late by its station's clock.** The checker found 1 to 5 in most runs of that collapse, and one each in 2 of 9 later runs at 2.5 and 3 halls. The last series had none in 7. We suppose that the station's TCP held them back for an acknowledgement, and so the node acknowledges each fourth segment. That is not traced, and no proof. Eight more runs at 2 and 3 halls, with their logs checked, had none.
+- **A write may come late by its station's clock.** The checker found 1 to 5 in most runs of that collapse, and one each in 2 of 9 later runs at 2.5 and 3 halls. The last series had none in 7. We suppose that the station's TCP held them back for an acknowledgement, and so the node acknowledges each fourth segment. That acknowledgement later proved to do nothing, and [bug 3000](bugs/3000-late-read-hides-a-wait-in-the-station.md) has the trace and the fix. Eight more runs at 2 and 3 halls, with their logs checked, had none.
 - Requests that are read together are all dated from the first. So a write passes its own connection's poll of the same registers sooner, as in [bug 501](bugs/501-a-write-and-a-poll-cost-each-other.md). With the top period forced on every simulated seed, that cost one healthy seed a poll and a write, and no promise broke.
 - A write has up to 12.5 ms less for a stall.
 

@@ -34,8 +34,47 @@ The first two went in together, so their gains by themselves are known only from
 | Before | 338, 355, 371 | 0.78, 0.83, 0.79 | 6.4, 7.3, 9.0 |
 | After | 221, 232, 246 | 0.58, 0.60, 0.63 | 5.9, 5.5, 5.6 |
 
+## Against 0.6.0, on quiet cores
+
+Before 0.7.0 a model timed them again, on ten cores that nothing else used. Both programs were built without LTO, and their folders were in memory, so no figure includes a disk. Each range is of three runs, in seconds, and the two programs did not alternate.
+
+| | 0.6.0 | 0.7.0 | 0.6.0 | 0.7.0 |
+| --- | --- | --- | --- | --- |
+| **Under load, with seconds of history** | **3 cells** | | **380 cells on 27 nodes** | |
+| `status` | 0.05-0.10 | 0.04-0.10 | 0.19-0.22 | 0.21-0.26 |
+| `apply` | 0.27-0.31 | 0.27-0.31 | 1.9-2.2 | 2.0-2.3 |
+| `log --plant --last 100` | 0.14-0.20 | 0.10-0.15 | 0.75-0.76 | 0.77-0.84 |
+| `log --plant --register 7` | 0.10-0.16 | 0.10-0.20 | 0.41-0.54 | 0.52-0.60 |
+| `verify`, of three folders | 0.05-0.06 | 0.06-0.07 | 0.13-0.14 | 0.19-0.34 |
+
+| four idle cells with 1.2 million writes | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| An empty node catches up | 0.86-0.99 | 1.1-1.2 |
+| `verify`, of three folders | 1.1-1.2 | 0.59-0.77 |
+| `log --plant --last 100` | 0.30-0.38 | 0.25-0.33 |
+| `log --plant --register 7` | 0.93-1.2 | 0.78-0.97 |
+| `state`, of 41,000 addresses | 0.90-1.8 | 1.0-1.5 |
+
+We had expected `--last 100` to be the worst, but its 6 to 8 s above were mostly that machine's load. A day's history was not tried.
+
+## A search of an overload
+
+The worst gap showed by accident. One history was made on a starved machine, so that most of its writes were dropped or had no receipt. That is just the time that an operator searches.
+0.6.0 then took 22 to 25 s to find one register among 2 million writes, which is 14 times as long for each write as on a healthy history.
+
+To mark retries, each page followed every unanswered command of the minute before it, though it needs only those of its own lines. And an overload puts a run's outcomes into several later runs, which a cache of four lost before the next page needed them.
+
+| seconds of CPU for `--register 7` in 3 million such writes | through the nodes | in a folder |
+| --- | --- | --- |
+| Before | about 120 | 107 |
+| A page follows only its own commands | 44 | 13 |
+| And the outcomes of 16 more runs are kept, at about 3 MB | 19 | not measured |
+
+The lines were the same in the one cell where they were compared, and a healthy history takes as long as before.
+
 ## What is left
 
+- A search of several cells through a node takes three times the CPU of one search for each, if they have 1,250 writes a second and all lines match. Each slice decodes the minute before it again, to mark retries. Keeping that minute would take memory from the searches' budget.
 - A search for the plant's newest 100 writes gets 100 from every cell. Asking for a few first would save most of that.
 - Every command that uses TLS begins with up to 80 ms of CPU, in which a profile shows AWS-LC gathering entropy from timing jitter. That is over half of a small plant's `status`. The library has a build switch for it, which wasn't tried.
 - While that machine was overloaded, `verify` of the 27 live folders said `NOT PROVED`, since signatures were over 30 s behind. It passed once the load had ended. That the signing threads were starved is supposed, and not shown.

@@ -118,7 +118,7 @@ The hall lost nothing, and its p99.9 has a median of 11.4 ms with both. Five run
 
 ## What is left
 
-- **The median is 2 to 5 ms longer, and once 9,** and the queue of flushers will grow with the nodes on one disk. We didn't run more than 27.
+- **The median is 2 to 5 ms longer, and once 9,** and the queue of flushers will grow with the nodes on one disk. We didn't run more than 27. [Longer gaps between flushes](first-second-of-a-flood.md#flushes-that-queue) have since won a part of it back.
 - **A host that takes the cores away still costs writes.** A trial of the same rule lost 0.36, 1.0 and 14% of the flood while the host took 1.7, 5.0 and 7.8 cores, and 0.03 to 1.5% of the normal load.
   The old build didn't run on that machine, so we don't know whether it would have lost less. Elsewhere it lost 0.8% with 1.9 cores taken.
 - **The last 0.01% isn't traced.** A node takes 125 ms to see the crowd, and a flush on the full core sometimes took 24 to 54 ms.

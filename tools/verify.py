@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a qgate export or proof, or a cell's folder in an archive, using only docs/internals/formats.md.
+"""Checks a qgate export or proof, or a cell's folder in an archive, using only docs/reference/formats.md.
 
     verify.py EXPORT [--keys DIR] [--records-only]
     verify.py PROOF --keys DIR

@@ -15,3 +15,7 @@ A station with options that can't take joined replies still gets them in such a 
 
 ## Test
 `replies_share_a_segment_only_in_a_flood_and_never_for_a_small_stack`.
+
+## Its cost, measured later
+On [two-core machines](../plant-of-0.7.0.md) a flood spent the whole limit, and each node sent 11,600 packets a second where 0.6.0 sent 10,300. That helped no station, since the other replies were still joined.
+A segment that is refused now counts against the limit too, so a lasting flood gets none, and a node sends 9,900. The test is `a_lasting_flood_gets_no_further_segments_until_it_is_over`.

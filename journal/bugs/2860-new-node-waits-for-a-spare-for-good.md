@@ -16,5 +16,8 @@ A copy from a spare no longer rules out a sole witness. The node starts its roun
 ## Test
 That test fails at seed 90 without the fix.
 
-## What is left
-A second reader found by the code that a copy with no spare still waits for a dead source, although the other peer vouches. That takes a restart of that peer's session during the copy, or a log that ends in an earlier term. It isn't staged.
+## A copy without a spare
+A second reader found by the code that a copy with no spare still waited for a dead source, although the other peer vouched. `cell_outlasts_the_loss_of_the_only_source_of_a_copy` stages that, by giving the other peer a new session during the copy. The cell stopped in 10 of its 24 runs.
+So the rule is now that only a copy from its first source, while that is alive, rules out a sole witness.
+
+A reset of the link alone didn't stage it, since the copy had gone over to the spare before the new session began.

@@ -18,5 +18,6 @@ We could have let a quick run allow for the loop's own lateness instead. But tha
 ## Test
 That case, unchanged.
 
-## What is left
-A second reader pointed out that the drains have no share of their own. While 32 other looks are due in every turn, as turns of 2 ms allow, none is served. It isn't staged.
+## A share for the drains
+A second reader pointed out that the drains had no share of their own. While 32 other looks were due in every turn, none was served. `a_draining_connection_gets_its_looks_although_others_are_always_due` shows that, with no look in 20 turns. They now get the first 4 of each turn's 32.
+We didn't stage it on real nodes, where it takes a loop at its budget for probes with turns of 2 ms.

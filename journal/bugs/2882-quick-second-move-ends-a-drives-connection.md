@@ -19,7 +19,8 @@ This is inferred from the code and those figures. A node that has led without re
 It promises only a connection that it already serves, and this one is still being adopted.
 
 ## Fix
-None. A successor could count the old leader's parked connection as a sign that it is served, or could promise one that it is adopting. Until then, wait a minute after a controller's outage before a planned stop.
+A node forgets its own failure when a leader promises it that controller's connection, since only a leader that is served can promise one. If the node then fails too, that counts anew.
 
 ## Test
-None yet. On real processes it depends on which node is the successor, so it belongs in the simulator's `handover::controllers`.
+`it_lasts_through_a_stop_soon_after_an_outage_of_the_controller`, in the simulator, which bears the cause out. It needs a pause of the successor, or the adoption always wins its race with the third node's trial. With that, 2 of 24 moments ended the connection after an outage, and none without one.
+We didn't repeat the stops on real nodes.

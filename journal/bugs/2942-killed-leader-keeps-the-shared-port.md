@@ -20,3 +20,4 @@ A connection from the shared port keeps its linger of zero, as in 0.6.0, so a ki
 
 ## Cost
 Behind a source address, a kill of the leader again ends a server that can't stand a reset, such as jsmodbus (bug 2800).
+[Bug 3162](3162-kill-resets-the-shared-connection.md) has since taken that up, with `SOCK_DESTROY` where the kernel has it.

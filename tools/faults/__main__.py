@@ -63,7 +63,8 @@ def main() -> int:
     parser.add_argument("--qgate", type=Path, default=ROOT / "target/debug/qgate")
     parser.add_argument("--controls", action="store_true", help="leave each fault's trigger out")
     parser.add_argument("--crowded", action="store_true", help="judge safety at normal priority")
-    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4))
+    # Most cases wait, and need far less than a core.
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
     options = parser.parse_args()
 
     names = [module.name for module in pkgutil.iter_modules(cases.__path__)]
@@ -71,6 +72,7 @@ def main() -> int:
     chosen = [case for name, case in every.items() if is_chosen(name, case, options)]
     if not chosen:
         parser.error("there is no such case")
+    chosen.sort(key=lambda case: not hasattr(case, "IS_LONG"))
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, options), chosen))
     print(f"{results.count(True)} passed, {results.count(False)} failed")

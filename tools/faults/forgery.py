@@ -1,4 +1,4 @@
-"""Adds an invented write to the end of a stopped node's history, as docs/internals/formats.md lays it out."""
+"""Adds an invented write to the end of a stopped node's history, as docs/reference/formats.md lays it out."""
 
 import hashlib
 import json

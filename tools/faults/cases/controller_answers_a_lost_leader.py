@@ -18,7 +18,8 @@ TCP_REPAIR = 19
 
 
 def run(trigger: bool) -> None:
-    oven = controller(address=NETWORK_DEVICE)
+    # The gate would otherwise end the connection 250 ms after the first writer has left (bug 3281).
+    oven = controller(address=NETWORK_DEVICE, settings="commanded_by = []")
     cells = cell(settings=f'source_address = "{SOURCE}"', controllers=oven)
     plant = Plant(cells, "deadline_ms = 1000", on_network=True)
     plug("plc", f"{NETWORK_DEVICE[0]}/24")

@@ -13,6 +13,7 @@ from ..plant import CELL, FILE, NODES, PATIENCE, Plant, cell, controller
 
 BUG = 16
 EXPECT = Expect.SOUND
+IS_LONG = True
 SEGMENT = f"{CELL}/{0:016}.seg"
 EXCEPTION_BYTES = 9
 BATCH = 256

@@ -14,6 +14,7 @@ from ..plant import PORT
 
 BUG = 1262
 EXPECT = Expect.SOUND
+IS_LONG = True
 
 
 def run(trigger: bool) -> None:

@@ -15,6 +15,7 @@ from ..case import Expect, require, shell, verdict, within
 from ..plant import CELL, FILE, PATIENCE
 
 BUG, EXPECT = 1868, Expect.SOUND
+IS_LONG = True
 Step = Callable[[], object]
 
 

@@ -16,6 +16,7 @@ from ..plant import NETWORK_DEVICE, Plant, cell, controller
 
 BUG = 1504
 EXPECT = Expect.SOUND
+IS_LONG = True
 OVEN = controller(address=NETWORK_DEVICE, settings='match_replies = "order"')
 
 

@@ -14,6 +14,7 @@ from ..power import Hall
 
 BUG = 65
 EXPECT = Expect.SOUND
+IS_LONG = True
 UP_SECONDS = 16.8
 SEALING_SECONDS = 20
 

@@ -7,6 +7,7 @@ from ..case import Expect
 from . import state_is_certain_of_a_device_that_was_lent as lending
 
 BUG, EXPECT = 1523, Expect.SOUND
+IS_LONG = True
 
 
 def run(trigger: bool) -> None:

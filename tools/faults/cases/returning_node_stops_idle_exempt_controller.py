@@ -13,6 +13,7 @@ from ..plant import NETWORK_DEVICE, Plant, cell, controller
 
 BUG = 1505
 EXPECT = Expect.FAULT
+IS_LONG = True
 
 
 def run(trigger: bool) -> None:

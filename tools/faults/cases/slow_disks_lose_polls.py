@@ -8,7 +8,7 @@ import contextlib
 import time
 
 from ...blackbox.wire import Frame
-from ..case import Expect, background, folder, shell, verdict
+from ..case import Expect, background, folder, shell, take_priority, verdict
 from ..modbus import Device, Station, read, receive, write
 from ..plant import DEVICE, Plant
 from ..pulse import Pulse
@@ -29,6 +29,8 @@ def listen(station: Station, answered: set[int]) -> None:
 
 
 def run(trigger: bool) -> None:
+    # After a slow commit, a stall too short to be excused can cost a poll (bug 3372).
+    take_priority()
     _device, plant = Device(DEVICE), Plant(settings="")
     disks = [folder() for _ in "bc"]
     plant.start("a")

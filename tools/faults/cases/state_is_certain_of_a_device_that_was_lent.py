@@ -14,6 +14,7 @@ from ..plant import CELL, DEVICE, FILE, Plant, cell, controller
 
 BUG = 1523
 EXPECT = Expect.SOUND
+IS_LONG = True
 PUMP, FAN = ("127.0.0.11", 5020), ("127.0.0.12", 5020)
 
 

@@ -16,6 +16,7 @@ from ..serial_line import framed, own_answer
 
 BUG = 1311
 EXPECT = Expect.SOUND
+IS_LONG = True
 SETTINGS = 'protocol = "rtu-over-tcp"\nmax_connections = 1\ntimeout_ms = 200'
 
 

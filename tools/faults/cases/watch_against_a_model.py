@@ -17,6 +17,7 @@ from ..plant import CELL, FILE
 
 BUG = 1122
 EXPECT = Expect.SOUND
+IS_LONG = True
 
 UNITS = (1, 2)
 STEPS = 20

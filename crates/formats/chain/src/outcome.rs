@@ -37,8 +37,9 @@ pub enum Answer<B = Box<[u8]>> {
 /// Why a write was dropped. The numbers are part of the record format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DropReason {
-    /// Most of its time passed on the way to the leader, or while there was none. Or its station
-    /// has no ids, and its answer would have come too late to pass on.
+    /// Most of its time passed on the way to the leader, while there was none, on the way to two
+    /// disks, or in a pause of the leader. Or its station has no ids, and its answer would have come
+    /// too late to pass on.
     Late = 0,
     /// Its time ran out before two disks held it.
     NoQuorum = 1,

@@ -48,6 +48,9 @@ pub enum Topic {
     Exception5 = 19,
     /// News that bears on a controller's interlocks. [`SetpointNews`](crate::SetpointNews) has the text.
     Setpoints = 20,
+    /// A node read a write, and lost its connection to another, which had not logged it. The note
+    /// has the write's time, and the text quotes it.
+    TakenOver = 21,
     /// A leader has begun a term at the [level that only tests have](crate::next_level).
     #[cfg(feature = "next-level")]
     NextLevel = 255,
@@ -55,7 +58,7 @@ pub enum Topic {
 
 impl Topic {
     /// Every topic, in the order of its number.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Started,
         Self::Recovered,
         Self::PlantChanged,
@@ -77,6 +80,7 @@ impl Topic {
         Self::Idle,
         Self::Exception5,
         Self::Setpoints,
+        Self::TakenOver,
     ];
 
     pub(crate) fn decode(number: u8) -> Result<Self, DecodeError> {
@@ -113,6 +117,7 @@ impl Topic {
             Self::Idle => "idle",
             Self::Exception5 => "exception_5",
             Self::Setpoints => "setpoints",
+            Self::TakenOver => "taken_over",
         }
     }
 
@@ -121,7 +126,7 @@ impl Topic {
         match self {
             #[cfg(feature = "next-level")]
             Self::NextLevel => crate::next_level::LEVEL,
-            Self::Idle | Self::Exception5 | Self::Setpoints => 7,
+            Self::Idle | Self::Exception5 | Self::Setpoints | Self::TakenOver => 7,
             Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,

@@ -46,8 +46,9 @@ pub struct Plant {
     /// What becomes of a station's connection to a floating address when its node fails.
     ///
     /// With `"keep"`, a stock client sees a short delay in place of a broken connection. It is off by
-    /// default, since it costs a flood a tenth more CPU or above, and a saturated one some writes. Turn it
-    /// on for stations that are slow to connect again. See `journal/kept-connections-in-the-kernel.md`.
+    /// default, since no run of 500 mixed faults has been clean with it, and a full node can run a write just
+    /// late (bug 3127). It also costs a busy node a tenth more CPU. Turn it on for stations that are slow to
+    /// connect again. See `journal/kept-connections-by-default.md`.
     pub on_failover: OnFailover,
     /// The key folder, relative to the plant file.
     ///

@@ -192,6 +192,12 @@ fn cells_spread_evenly_over_a_pool_with_few_peers_each() {
 }
 
 #[test]
+fn a_list_without_machines_is_refused_as_such() {
+    let error = Machine::read_list(b"Name,Host\n").unwrap_err();
+    assert!(error.line == 1 && error.message.contains("no machine"), "{error}");
+}
+
+#[test]
 fn a_halls_cells_get_its_machines_and_its_addresses() {
     let row = |n| format!("gate {n};10.0.1.{n};h{}\n", 1 + n % 2);
     let machines = format!("Name;IP;Hall\n{}", (1..=6).map(row).collect::<String>());

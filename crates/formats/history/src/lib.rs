@@ -1,4 +1,4 @@
-//! One cell's committed records on disk. `docs/internals/formats.md` gives every byte.
+//! One cell's committed records on disk. `docs/reference/formats.md` gives every byte.
 //!
 //! A chain is cut by index alone, so every node cuts it at the same places: a [`Block`] holds
 //! [`BLOCK_RECORDS`] records and a [`Segment`] file [`SEGMENT_RECORDS`]. The records after the last

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use qgate_consensus::{CellKey, Fifo, Instant, Journal};
 use qgate_device::{Clock, DeviceOutput, Requester};
-use qgate_types::Timetable;
 
 use crate::gate::SpareWrites;
 use crate::request::Event;
@@ -17,7 +16,6 @@ use crate::wire::Message;
 pub(crate) struct Host<J: ?Sized = dyn Journal> {
     pub(crate) events: Fifo<Event>,
     pub(crate) sessions: Sessions,
-    pub(crate) timetable: Timetable,
     pub(crate) spare_writes: SpareWrites,
     /// The messages that end requests of this node's own stations, for the cell that is being visited.
     pub(crate) own_replies: Vec<u8>,
@@ -57,7 +55,6 @@ impl<J> Host<J> {
         Self {
             events: Fifo::default(),
             sessions: Sessions::default(),
-            timetable: Timetable::default(),
             spare_writes: SpareWrites::default(),
             own_replies: Vec::new(),
             device_output: DeviceOutput::default(),

@@ -45,6 +45,7 @@ mod wire;
 
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, Meaning, RepeatRules};
 pub use engine::Engine;
+pub use engine::leaving::TURNS_TIME_MAX;
 pub use gate::revisions::{CellRevision, RevisionRef, Rulebook, Verdict};
 pub use leases::Leases;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};

@@ -128,6 +128,7 @@ impl Device {
         match news {
             CarryNews::Promised(vetting) => {
                 self.taking = Taking::Promised;
+                self.reach.note_promise();
                 self.take_vetting(vetting);
             }
             CarryNews::Parked(line) if self.awaits_connection() => {

@@ -86,6 +86,12 @@ impl Reach {
         }
     }
 
+    /// Notes that the leader is served, and is handing over to this node. An earlier outage must not make it
+    /// pass the lead on before it has tried that connection.
+    pub(crate) fn note_promise(&mut self) {
+        self.failed_at = None;
+    }
+
     /// Takes the result of the check that makes no connection.
     pub fn report_path(&mut self, is_cut: bool) {
         // A failure that the path explains is over when the path is back.
@@ -114,8 +120,8 @@ impl Reach {
         self.is_connected == Some(false)
     }
 
-    /// Notes that this node leads and has a peer. One that is cut off from everything learns
-    /// nothing about its path to a controller.
+    /// Notes that this node leads and has long heard a peer. One that is or has just been cut off
+    /// from everything learns nothing about its path to a controller.
     pub fn lead(&mut self, now: Instant) {
         if now.since(self.changed_at) >= LASTING {
             self.note_served();

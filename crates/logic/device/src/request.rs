@@ -143,6 +143,8 @@ pub struct Asker {
     pub route: u32,
     /// Its node takes the answer even if another leads by then.
     pub outlasts_route: bool,
+    /// A write of its connection waits for it.
+    pub is_awaited: bool,
 }
 
 /// What a connection knows of a write when it's done with it.

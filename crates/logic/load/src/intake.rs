@@ -10,11 +10,11 @@
 //! take on so many fewer.
 //!
 //! A deferred poll is never dropped for the loop's sake. Its station waits for it, and so slows down
-//! until the loop keeps up. Hosts take turns, and so do each host's ports, so a flood delays others by
-//! one connection at a time.
+//! until the loop keeps up. One that doesn't wait has its further polls refused, since a full connection
+//! isn't read, and its writes would grow old. Hosts take turns, and so do each host's ports, so a flood
+//! delays others by one connection at a time.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -34,6 +34,10 @@ const READING_TIME_MAX: Duration = Duration::from_micros(750);
 const TURN_PERCENT: u32 = 3;
 /// A request that is read this many after it came is read late.
 const LATE_PERCENT: u32 = 12;
+/// A turn that has had its polls lets requests gather in their sockets for this many.
+const GATHERING_PERCENT: u32 = 18;
+/// A pressed loop takes no further poll from a connection with so many open. The Modbus messaging guide allows 16.
+const OPEN_POLLS_MAX: usize = 64;
 /// Of this many connections whose polls go on, all but one may be such as have a write behind those.
 const RESUMED_PER_ROUND: u32 = 4;
 /// The loop has been behind for this many percent of the deadline when it's pressed.
@@ -53,11 +57,7 @@ type FairQueue<T> = RoundRobin<IpAddr, RoundRobin<usize, VecDeque<T>>>;
 pub struct Intake {
     /// A hundredth of the deadline.
     percent: Duration,
-    /// Those with input that wait for their time in the timetable, which comes first.
-    timed: BinaryHeap<Reverse<(Instant, u64, Source)>>,
-    /// The longest that any has to wait for that.
-    period: Duration,
-    /// The others with input, and when each joined.
+    /// Those with input, and when each joined.
     unread: FairQueue<(u64, Instant)>,
     /// Those with deferred polls, and those among them that have a write waiting for such.
     deferred: Deferred,
@@ -106,8 +106,6 @@ impl Intake {
     pub fn new(now: Instant, deadline: Duration) -> Self {
         Self {
             percent: deadline / 100,
-            timed: BinaryHeap::new(),
-            period: Duration::ZERO,
             unread: RoundRobin::default(),
             deferred: Deferred::default(),
             ahead_of_writes: Deferred::default(),
@@ -125,34 +123,14 @@ impl Intake {
         self.unread.push((host, (port, (connection, now))));
     }
 
-    /// The same, but from a later `time` on.
-    pub fn push_at(&mut self, time: Instant, source: Source, connection: u64) {
-        self.timed.push(Reverse((time, connection, source)));
-    }
-
-    /// The first such time.
-    pub fn due_at(&self) -> Instant {
-        self.timed.peek().map_or(Instant::NEVER, |it| it.0.0)
-    }
-
     /// Has a connection's polls wait for a later turn. They go sooner if it `has_write` behind them.
     pub fn defer(&mut self, source: Source, connection: u64, has_write: bool) {
         let queue = if has_write { &mut self.ahead_of_writes } else { &mut self.deferred };
         queue.push(source, connection);
     }
 
-    /// Says how long requests may now wait for the timetable, which doesn't make them late.
-    pub fn set_period(&mut self, period: Duration) {
-        self.period = period;
-    }
-
     /// Starts a turn's reading.
     pub fn begin_turn(&mut self, now: Instant) {
-        while self.due_at() <= now
-            && let Some(Reverse((time, connection, source))) = self.timed.pop()
-        {
-            self.push(time, source, connection);
-        }
         let last = std::mem::replace(&mut self.turn, Turn { began: now, ..Turn::default() });
         let (passed, wait) = (now.since(last.began), last.longest_wait.unwrap_or_default());
         let follow = |time: Duration, goes_on| match goes_on {
@@ -184,7 +162,8 @@ impl Intake {
             return Some(Task::Resume(connection));
         }
         if has_room
-            && (self.takes_polls() || longest_wait.is_none_or(|it| self.is_late(it)))
+            && (self.takes_polls()
+                || longest_wait.is_none_or(|it| it > self.percent * GATHERING_PERCENT))
             && let Some((_, (_, (connection, joined_at)))) = self.unread.pop()
         {
             self.turn.has_just_resumed = false;
@@ -207,10 +186,15 @@ impl Intake {
         self.turn.polls as f32 + self.excess < self.quota
     }
 
+    /// Whether to refuse the polls of a connection that has so many `open`.
+    pub fn refuses_polls(&self, open: usize) -> bool {
+        open >= OPEN_POLLS_MAX && self.is_pressed()
+    }
+
     /// Notes how many requests a read has let go on, and the age of its newest, if any.
     pub fn handle_read(&mut self, writes: usize, polls: usize, age: Duration) {
         self.count(writes, polls);
-        self.turn.longest_wait = self.turn.longest_wait.max(Some(age.saturating_sub(self.period)));
+        self.turn.longest_wait = self.turn.longest_wait.max(Some(age));
     }
 
     /// Notes how many deferred polls have gone on. They may have gone already by the other queue.
@@ -261,7 +245,6 @@ impl Intake {
 
     /// Frees the room of hosts that have nothing waiting.
     pub fn shrink(&mut self) {
-        self.timed.shrink_to(2 * self.timed.len());
         self.unread.shrink();
         for queue in [&mut self.deferred, &mut self.ahead_of_writes] {
             queue.order.shrink();

@@ -4,7 +4,6 @@
 //! | module | job |
 //! | --- | --- |
 //! | `pace` | How much work a turn and a packet gather |
-//! | `period` | How often a full loop reads each cell's stations |
 //! | `sharing` | When several loops share one thread |
 //! | `intake` | Which connection is read next, how many in one turn, and when polls wait |
 //! | `admission` | Which writes a lasting overload refuses |
@@ -17,7 +16,6 @@ mod fair_queue;
 mod intake;
 mod lost_time;
 mod pace;
-mod period;
 mod sharing;
 
 pub use admission::Admission;

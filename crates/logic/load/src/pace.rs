@@ -8,17 +8,15 @@
 //! A gap pays only if something may join the batch, so there are none until requests overlap, and no
 //! long ones until many do.
 //!
-//! A full loop is as short of cores as can be. It goes by a [`Timetable`], and its gaps are fractions
-//! of that period.
+//! A full loop is as short of cores as can be. Writes can't afford longer turns there, but polls get
+//! their longest gap. That ends with the first turn that leaves no work, so it never keeps a loop idle.
 //!
 //! Where no whole core is free for it, a crowded loop also takes its turns ahead of the other work.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_types::{Instant, Timetable, Timing};
-
-use crate::period::Period;
+use qgate_types::{Instant, Timing};
 
 /// The gaps grow while other work takes from the first to the last of these shares of the cores.
 /// `journal/crowded-machines.md` has the loads on either side.
@@ -33,9 +31,6 @@ const TURN_GAP_MAX: Duration = Duration::from_millis(2);
 const TURN_GAPS_PER_DEADLINE: u32 = 25;
 /// Polls are most of the packets, and can wait for this many turns.
 const TURNS_PER_POLL_GAP: u32 = 5;
-/// A write's commit takes about five turns and one flush, and should fit half a period.
-const TURNS_PER_PERIOD: u32 = 12;
-const FLUSHES_PER_PERIOD: u32 = 6;
 /// A loop runs in real time with this many cores idle. With more, it would find a core anyway. With
 /// fewer, it would starve the kernel's own workers, which a flush needs.
 const REAL_TIME_IDLE_CORES: Range<f32> = 0.1..1.5;
@@ -52,7 +47,7 @@ pub struct Pace {
     /// Until when several connections count as busy at once, and until when many do.
     several_until: Instant,
     many_until: Instant,
-    period: Period,
+    is_full: bool,
     turns_without_rest: u32,
 }
 
@@ -91,12 +86,10 @@ pub struct Gaps {
     pub poll: Duration,
     /// The [longest](qgate_types::Timing::relay_gap) that they wait for a packet to a peer. A rest gathers them too.
     pub relay: Duration,
+    /// The least time between two postings of the kept connections' notes, for which their replies wait.
+    pub notes: Duration,
     /// The longest that a flush waits for more writes. A long turn has gathered them already.
     pub flush: Duration,
-    /// The least time from one flush to the next, however many writes wait.
-    pub flush_min: Duration,
-    /// When each cell is served.
-    pub timetable: Timetable,
 }
 
 impl Pace {
@@ -109,7 +102,7 @@ impl Pace {
             cores,
             several_until,
             many_until,
-            period: Period::new(deadline),
+            is_full: false,
             turns_without_rest,
         }
     }
@@ -129,10 +122,9 @@ impl Pace {
         }
     }
 
-    /// Notes that a turn has ended, and whether it has left work for the next.
-    pub fn end_turn(&mut self, began: Instant, now: Instant, is_behind: bool) {
-        // One connection's requests share their system calls already.
-        self.period.handle_turn(began, now, is_behind && now < self.many_until);
+    /// Notes whether requests have long been waiting for the loop, and still are.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
     }
 
     /// Notes how the cores are being used.
@@ -155,16 +147,13 @@ impl Pace {
         let shortage = if now < self.many_until { self.shortage() } else { 0.0 };
         let gap = longest.mul_f32(shortage);
         let turn = if self.cores.is_shared() { gap.max(TURN_GAP_MIN.min(longest)) } else { gap };
-        let timetable @ Timetable { period } = self.period.timetable();
-        let flush_min = period / FLUSHES_PER_PERIOD;
-        let turn = turn.max(period / TURNS_PER_PERIOD);
+        let is_full = self.is_full && now < self.many_until;
         Gaps {
             turn,
             relay: if turn.is_zero() { longest } else { Duration::ZERO },
-            poll: (gap * TURNS_PER_POLL_GAP).max(period / 2),
-            flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage).max(flush_min),
-            flush_min,
-            timetable,
+            poll: if is_full { longest } else { gap } * TURNS_PER_POLL_GAP,
+            notes: if now < self.many_until { longest } else { Duration::ZERO },
+            flush: Timing::new(self.deadline).flush_wait().mul_f32(1.0 - shortage),
         }
     }
 
@@ -213,17 +202,16 @@ mod tests {
     }
 
     #[test]
-    fn a_loop_that_many_connections_keep_behind_goes_by_a_timetable() {
-        let turn = Duration::from_millis(1);
-        for (busy, micros) in [(7, [200, 0, 0, 0]), (8, [1_041, 6_250, 2_083, 12_500])] {
-            let mut pace = Pace::new(Duration::from_millis(50));
-            pace.handle_cores(CoreUse { others: CROWDING.start, idle: 0.0 });
-            for at in (0..60).map(|it| NOW + turn * it) {
-                pace.handle_busy(at, busy);
-                pace.end_turn(at, at + turn, true);
-            }
-            let Gaps { turn, poll, flush_min, timetable, .. } = pace.gaps(NOW + turn * 60);
-            assert_eq!([turn, poll, flush_min, timetable.period].map(|it| it.as_micros()), micros);
+    fn a_full_loop_gathers_only_polls_and_only_those_of_many_connections() {
+        let ms = Duration::from_millis;
+        for (busy, poll) in [(8, ms(10)), (7, ms(0))] {
+            let mut pace = Pace::new(ms(50));
+            pace.handle_busy(NOW, busy);
+            let usual = pace.gaps(NOW);
+            pace.set_full(true);
+            assert_eq!(pace.gaps(NOW), Gaps { poll, ..usual });
+            pace.set_full(false);
+            assert_eq!(pace.gaps(NOW), usual);
         }
     }
 

@@ -216,18 +216,3 @@ fn polls_that_hold_up_a_write_go_first_but_leave_the_others_a_share() {
     let [writers, others] = [0..2_000, 2_000..4_000].map(|it| node.fewest_answers(it));
     assert!(others >= 1 && writers > 2 * others, "{writers} and {others}");
 }
-
-#[test]
-fn a_connection_waits_for_its_time_in_the_timetable_and_is_not_late_for_that() {
-    let (mut intake, period) = (Intake::new(at_us(0), DEADLINE), Duration::from_micros(12_500));
-    intake.set_period(period);
-    for time in (1..100).map(|it| at_us(0) + period * it) {
-        intake.push_at(time, (host(1), 0), 7);
-        intake.begin_turn(time - period / 2);
-        assert_eq!((intake.next(time - period / 2), intake.due_at()), (None, time));
-        intake.begin_turn(time);
-        assert_eq!(intake.next(time), Some(Task::Read(7)));
-        intake.handle_read(1, 0, period);
-        assert!(!intake.is_pressed());
-    }
-}

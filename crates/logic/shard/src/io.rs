@@ -1,7 +1,6 @@
 //! What a shard needs from its machine.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Event, Instant, Journal, Now, Urgency};
@@ -87,9 +86,8 @@ pub trait Io<J: Journal> {
     /// Tells the engine of each address whose standing has changed.
     fn take_standings(&mut self, engine: &mut Engine<J>);
 
-    /// Starts to flush the batch that the engine has closed. The time since the last flush is to lie in
-    /// `gap`, and be the longer the fewer writes wait.
-    fn flush(&mut self, journal: &mut J, urgency: Urgency, gap: Range<Duration>);
+    /// Starts to flush the batch that the engine has closed. It may wait that long for more writes.
+    fn flush(&mut self, journal: &mut J, urgency: Urgency, wait_max: Duration);
 
     /// Hands the engine what the peers have sent, and says whether there was anything.
     fn read_peers(&mut self, engine: &mut Engine<J>) -> (bool, Progress);

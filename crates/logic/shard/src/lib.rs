@@ -80,16 +80,17 @@ impl<J: Journal, N: Network> Shard<J, N> {
         self.lines.set_controllers(io, &mut self.engine, controllers);
     }
 
-    /// Hands over every cell.
+    /// Hands over one cell after another.
     pub fn begin_leaving(&mut self, now: Now) {
         self.engine.begin_leaving(now);
-        self.stations.begin_leaving();
-        self.stations.end_timed_waits(self.engine.sessions());
+        self.follow_leaving();
     }
 
-    /// Whether it has begun to leave.
-    pub fn is_leaving(&self) -> bool {
-        self.stations.is_leaving
+    /// Shuts the node's own ports once the last cell's turn has come.
+    fn follow_leaving(&mut self) {
+        if self.engine.is_leaving() && !self.stations.is_leaving {
+            self.stations.begin_leaving();
+        }
     }
 
     /// Whether stopping now would cost no request, outcome or answer.

@@ -1,11 +1,11 @@
 //! Which of a shard's devices to drive, and when. The cells own them, and the shard lends the sockets.
 //!
-//! Talking to controllers is most of a shard's work, and the only part that can wait without harm:
-//! a controller's queue gives up polls before it loses a write. So lines get a time budget in
-//! each turn, and those whose writes are closest to their deadline go first.
+//! Talking to controllers is most of a shard's work. So lines get a time budget in each turn, and
+//! those whose writes are closest to their deadline go first. Those with only polls are *deferred*
+//! once the turn is long, which is how a leader slows down the polls that its peers relay.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashSet;
@@ -17,7 +17,9 @@ use slab::Slab;
 use crate::{Io, Progress};
 
 /// How long one pass may serve controllers. It bounds what heartbeats and commits wait for.
-const SERVING_TIME_MAX: Duration = Duration::from_millis(2);
+pub(crate) const SERVING_TIME_MAX: Duration = Duration::from_millis(2);
+/// However long the turn is, a pass serves so many lines that have only polls.
+const POLLED_LINES_MIN: usize = 4;
 /// A line looks at the clock itself before it sends a write, so the shard's time can be a little old.
 const DRIVES_PER_CLOCK_READ: usize = 8;
 
@@ -37,6 +39,8 @@ pub(crate) struct Lines {
     ready: Vec<usize>,
     /// The lines that are waiting to be driven, most urgent first.
     to_drive: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// Those that have only polls, in their order. One that gets a write is in both queues.
+    deferred: VecDeque<usize>,
     pass: Option<Pass>,
     /// The most requests that were left ready for a controller which had just answered.
     pub(crate) longest_queue: usize,
@@ -47,13 +51,15 @@ pub(crate) struct Lines {
 struct Pass {
     began: Instant,
     now: Now,
-    /// How many lines it has served.
+    /// How many lines it has served, and how many of those had only polls.
     served: usize,
+    polled: usize,
 }
 
 struct LineSlot {
     controller: ControllerId,
     is_queued: bool,
+    is_deferred: bool,
     /// A socket has had news since the line was last driven or found to be idle.
     has_input: bool,
 }
@@ -76,13 +82,18 @@ impl Lines {
             engine.close_line(io.now(), controller, io.line(slot));
             io.close_line(slot);
             self.news.retain(|news| news.0 != slot);
+            self.deferred.retain(|&queued| queued != slot);
             self.ready.retain(|&queued| queued != slot);
             self.to_drive.retain(|&Reverse((_, queued))| queued != slot);
         }
         for &(controller, settings) in controllers {
             let slot = self.slot_of(controller).unwrap_or_else(|| {
-                let slot =
-                    self.lines.insert(LineSlot { controller, is_queued: false, has_input: false });
+                let slot = self.lines.insert(LineSlot {
+                    controller,
+                    is_queued: false,
+                    is_deferred: false,
+                    has_input: false,
+                });
                 io.open_line(slot, controller);
                 self.set_slot(controller, Some(slot));
                 self.timers.resize(self.timers.len().max(slot + 1), Instant::NEVER);
@@ -141,27 +152,25 @@ impl Lines {
     }
 
     /// Drives the most urgent line. The pass ends when none has anything to do, or its time is up.
+    /// Polls have time until `polls_until`.
     pub(crate) fn drive<J: Journal>(
         &mut self,
         io: &mut impl Io<J>,
         engine: &mut Engine<J>,
+        polls_until: Instant,
     ) -> Progress {
         while let Some((slot, news)) = self.news.pop() {
             engine.handle_ready(self.lines[slot].controller, news);
             self.lines[slot].has_input = true;
             self.queue(slot);
         }
-        if self.ready.is_empty() && self.to_drive.is_empty() {
+        if self.ready.is_empty() && !self.is_behind() {
             return Progress::Done;
         }
         let mut pass = self.pass.unwrap_or_else(|| Pass::begin(io.now()));
-        for slot in self.ready.drain(..) {
-            let due_at = engine.serve_by(pass.now, self.lines[slot].controller);
-            self.to_drive.push(Reverse((due_at, slot)));
-        }
-        let Reverse((_, slot)) = self.to_drive.pop().expect("some line has something to do");
+        self.sort_ready(engine, pass.now);
+        let slot = self.pop(&mut pass);
         let line = &mut self.lines[slot];
-        line.is_queued = false;
         let (wake_at, backlog) = engine.drive(pass.now, line.controller, io.line(slot));
         if std::mem::take(&mut line.has_input) {
             self.longest_queue = self.longest_queue.max(backlog);
@@ -171,13 +180,41 @@ impl Lines {
         if pass.served.is_multiple_of(DRIVES_PER_CLOCK_READ) {
             pass.now = io.now();
         }
-        let has_time = pass.now.instant < pass.began + SERVING_TIME_MAX;
-        self.go_on(pass, has_time && !self.to_drive.is_empty())
+        let takes_polls = pass.polled < POLLED_LINES_MIN || pass.now.instant < polls_until;
+        let has_more = pass.has_time() && !self.to_drive.is_empty()
+            || takes_polls && !self.deferred.is_empty();
+        self.go_on(pass, has_more)
+    }
+
+    fn sort_ready(&mut self, engine: &Engine<impl Journal>, now: Now) {
+        for slot in self.ready.drain(..) {
+            let line = &mut self.lines[slot];
+            if let Some(due_at) = engine.serve_by(now, line.controller) {
+                self.to_drive.push(Reverse((due_at, slot)));
+            } else {
+                line.is_queued = false;
+                self.deferred
+                    .extend((!std::mem::replace(&mut line.is_deferred, true)).then_some(slot));
+            }
+        }
+    }
+
+    /// The next line to drive. There must be one.
+    fn pop(&mut self, pass: &mut Pass) -> usize {
+        if pass.has_time()
+            && let Some(Reverse((_, slot))) = self.to_drive.pop()
+        {
+            self.lines[slot].is_queued = false;
+            return slot;
+        }
+        let slot = self.deferred.pop_front().expect("some line has something to do");
+        (self.lines[slot].is_deferred, pass.polled) = (false, pass.polled + 1);
+        slot
     }
 
     /// Whether the last turn's budget left lines undriven.
     pub(crate) fn is_behind(&self) -> bool {
-        !self.to_drive.is_empty()
+        !(self.to_drive.is_empty() && self.deferred.is_empty())
     }
 
     /// Exact, unlike `timers_from`: an answer calls off its line's timer, which mustn't end a sleep.
@@ -219,6 +256,10 @@ impl Lines {
 
 impl Pass {
     fn begin(now: Now) -> Self {
-        Self { began: now.instant, now, served: 0 }
+        Self { began: now.instant, now, served: 0, polled: 0 }
+    }
+
+    fn has_time(&self) -> bool {
+        self.now.instant < self.began + SERVING_TIME_MAX
     }
 }

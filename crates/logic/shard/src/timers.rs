@@ -15,8 +15,6 @@ pub enum Timer {
     Peers,
     /// A line's timer.
     Lines,
-    /// The next reading in the timetable.
-    Reads,
     /// The answers to polls that have gathered.
     Answers,
     /// The next pings, if nobody is heard.
@@ -44,7 +42,6 @@ impl<J: Journal, N: Network> Shard<J, N> {
             (engine.wake_at(), Timer::Engine),
             (io.peers_due_at(engine), Timer::Peers),
             (lines.wake_at(), Timer::Lines),
-            (stations.reads_due_at(), Timer::Reads),
             (engine.peek_sessions().answers_due_at(), Timer::Answers),
             (stations.pings_due_at(), Timer::Pings),
             (stations.probes_due_at(), Timer::Probes),

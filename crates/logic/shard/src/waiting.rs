@@ -77,7 +77,7 @@ impl<J: Journal, N: Network> Shard<J, N> {
                 self.poll_sockets(io)?;
                 Rest::Serve
             }
-            Rest::Serve => match self.lines.drive(io, &mut self.engine) {
+            Rest::Serve => match self.lines.drive(io, &mut self.engine, self.turn.rests_until()) {
                 Progress::More => Rest::Serve,
                 Progress::Done => Rest::Nap,
             },
@@ -163,9 +163,12 @@ impl<J: Journal, N: Network> Shard<J, N> {
                     self.lines.handle_ready(line, socket, is_ending);
                 }
                 Ready::Port(slot) => self.stations.handle_port_event(slot, *quiet_at),
-                Ready::Station(slot, news) => {
-                    self.stations.handle_news(&mut self.engine, (now(), *quiet_at), slot, news)
-                }
+                Ready::Station(slot, news) => self.stations.handle_news(
+                    self.engine.sessions(),
+                    (now(), *quiet_at),
+                    slot,
+                    news,
+                ),
                 Ready::PingAnswered => self.stations.handle_ping_answered(now()),
             }
         }

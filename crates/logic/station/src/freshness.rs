@@ -99,7 +99,14 @@ impl Freshness {
 
     /// Whether it may hold a backlog.
     pub fn is_in_doubt(&self) -> bool {
-        self.dating == Dating::Own && self.age.is_draining() || self.age.held_since().is_some()
+        self.dating == Dating::Own && self.age.is_draining()
+            || self.age.held_since().is_some()
+            || self.may_send_elsewhere()
+    }
+
+    /// Whether it has just come here by plan, and a probe will soon show that its station knows that.
+    pub fn may_send_elsewhere(&self) -> bool {
+        self.dating == Dating::Own && self.age.may_send_elsewhere()
     }
 
     /// Sends a probe out of turn, whose answer acknowledges as much as the station has of the

@@ -11,8 +11,9 @@ use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, Snapshot};
 
 use crate::entry::FrameEntry;
 use crate::ids::RECENT;
+use crate::input::Unsplit;
 use crate::pairing::ReplyStatus;
-use crate::{Session, Socket};
+use crate::{Dating, Session, Socket};
 
 impl Session {
     /// Takes what has come, and notes its time, but hands on no request.
@@ -93,6 +94,19 @@ impl Session {
     /// Notes that these `bytes` of its socket reached the former node, no earlier than `at`. Says whether
     /// it has just been resumed, without which they aren't its own. It fails if earlier ones are missing.
     pub fn expect_stragglers(&mut self, bytes: Range<u64>, at: Now) -> io::Result<bool> {
-        self.input.expect_stragglers(bytes, at)
+        let are_its = self.input.expect_stragglers(bytes, at)?;
+        self.freshness.age.handle_passed_on(at.instant);
+        Ok(are_its)
+    }
+
+    /// Takes a read after a move. What may have lain at a stalled former node counts as that old, until
+    /// probes show that the station holds nothing back. A station that isn't probed could never show that.
+    #[cold]
+    pub(crate) fn mind_move(&mut self, now: Instant, read: &Unsplit<'_>) {
+        let came = self.input.came_straight(read);
+        let since = came.and_then(|it| self.freshness.age.end_move(it));
+        if let Some(since) = since.filter(|_| self.freshness.dating == Dating::Own) {
+            self.freshness.doubt_since(now, since);
+        }
     }
 }

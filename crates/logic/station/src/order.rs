@@ -74,6 +74,8 @@ pub struct ReleasedPoll<'a> {
     /// Whether a route that it has left should still answer it. The new route's answer could come
     /// too late, and that one can't be older than an earlier poll's.
     pub is_lasting: bool,
+    /// A write of its connection waits for it.
+    pub is_awaited: bool,
 }
 
 /// A write for the log.
@@ -109,8 +111,8 @@ pub struct ReleasedWrite<'a> {
     pub prompt_until: Instant,
     /// The verdict on its answer, if its station has left already.
     pub verdict: Option<Delivery>,
-    /// If an heir of its connection may get it too, when its station last showed that it sends here.
-    pub noted: Option<Instant>,
+    /// Whether an heir of its connection may get it too.
+    pub is_noted: bool,
     /// If a former holder has had it logged, its index, and from when its station may soon give up.
     pub logged: Option<(u64, Instant)>,
 }
@@ -332,8 +334,7 @@ impl Session {
             late_at,
             prompt_until,
             verdict: write.verdict,
-            noted: (arrival.instant < self.input.noted_until)
-                .then(|| self.freshness.proof().earliest_sending(came_at)),
+            is_noted: arrival.instant < self.input.noted_until,
             logged: self.input.legacy.as_ref().and_then(|it| {
                 Some((it.index_of(header.number)?, it.heard_at + self.freshness.proof().limit()))
             }),
@@ -361,7 +362,8 @@ fn release_poll(ring: &mut FrameRing, place: usize) -> ReleasedPoll<'_> {
     let poll @ OpenPoll { meaning, came_alone, .. } = *ring[place].poll();
     ring.set(place, FrameState::ReleasedPoll(poll));
     let FrameEntry { header, late_at, ref pdu, .. } = ring[place];
-    ReleasedPoll { header, pdu, meaning, is_lasting: late_at.is_set() && came_alone }
+    let (is_lasting, is_awaited) = (late_at.is_set() && came_alone, ring.has(Phase::WaitingWrite));
+    ReleasedPoll { header, pdu, meaning, is_lasting, is_awaited }
 }
 
 /// Whether a write behind open polls passes one of its registers, unless it must wait. Also says until

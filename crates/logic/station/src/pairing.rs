@@ -376,12 +376,14 @@ impl Pairing {
             }
             _ => !is_rtu && !last.is_ignored,
         };
+        // Several tries get one reply, which also leaves a station that goes by order a reply behind.
+        let may_be_behind = self.may_be_behind || entry.header.number != last.newest;
         match last.standing {
             _ if lacks_id && is_spent => Relation::Ambiguous,
             _ if is_retry => Relation::Retry,
             _ if last.may_be_two => Relation::Ambiguous,
             _ if is_rtu => Relation::New,
-            ReplyStatus::Open if !may_follow_timeout && !self.may_be_behind => Relation::Pipelined,
+            ReplyStatus::Open if !may_follow_timeout && !may_be_behind => Relation::Pipelined,
             ReplyStatus::Missed if !may_be_pipelined && !may_be_on_a_timer => Relation::New,
             _ => Relation::Ambiguous,
         }

@@ -9,7 +9,6 @@ mod names;
 mod parcel;
 mod request;
 mod time;
-mod timetable;
 mod timing;
 
 pub use address::*;
@@ -18,5 +17,4 @@ pub use names::*;
 pub use parcel::*;
 pub use request::*;
 pub use time::*;
-pub use timetable::*;
 pub use timing::*;

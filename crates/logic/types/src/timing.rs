@@ -142,6 +142,12 @@ impl Timing {
         share(self.deadline, 1, 16).min(Duration::from_millis(3))
     }
 
+    /// The longest that it waits where many nodes' flushes queue for one core.
+    #[inline]
+    pub fn queued_flush_wait(&self) -> Duration {
+        share(self.deadline, 1, 10).min(Duration::from_millis(5))
+    }
+
     /// The longest that a link stays silent. Outcomes wait for a packet too, hence the cap.
     #[inline]
     pub fn beat(&self) -> Duration {

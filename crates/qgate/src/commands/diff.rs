@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use jiff::{SignedDuration, Timestamp};
 use qgate_admin::{Client, Snapshot};
 use qgate_audit::log::{Note, Time};
-use qgate_audit::search::{Bounds, Gap, Item, Remote, Request, Searcher};
+use qgate_audit::search::{Bounds, Item, Remote, Request, Searcher};
 use qgate_chain::WallTime;
 use qgate_config::{Edition, Plant, Rules, StationTrust, Trial, keys};
 
@@ -124,7 +124,7 @@ fn try_writes(
     for item in log.search(&request)? {
         let entry = match item? {
             Item::Entry(entry) => entry,
-            Item::Gap(cell, gap) if !matches!(gap, Gap::Counted { .. }) => {
+            Item::Gap(cell, gap) if !gap.is_of_drops() => {
                 eprintln!("note: {}", Note { gap, cells: [cell.to_string()].into() });
                 continue;
             }

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use qgate_audit::log::{Note, Time};
-use qgate_audit::search::{Bounds, Entry, Filter, Gap, Item, Kinds, Request, Searcher};
+use qgate_audit::search::{Bounds, Entry, Filter, Item, Kinds, Request, Searcher};
 use qgate_chain::{Record, Topic, WallTime};
 use qgate_config::{Attempt, Draft, Plant, READER_NOTE_INTERVAL, RuleMode, Rules};
 
@@ -64,7 +64,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                     learn(&mut draft, &entry);
                 }
                 // Refused writes need no rule, but any other gap may hide one that does.
-                Item::Gap(_, Gap::Counted { .. }) => {}
+                Item::Gap(_, gap) if gap.is_of_drops() => {}
                 Item::Gap(cell, gap) if kinds == Kinds::Writes => {
                     is_whole = false;
                     eprintln!("note: {}", Note { gap, cells: [cell.to_string()].into() });

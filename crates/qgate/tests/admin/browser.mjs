@@ -171,7 +171,7 @@ async function onlyAConfirmedWriteIsGreen(page) {
   await page.locator("mark", { hasText: /^holding 5 = 7 → 2$/ }).waitFor();
   await page.getByText("not signed yet").waitFor();
   const outcomes = page.locator("td:nth-child(6) .badge");
-  assert.deepEqual(await outcomes.allInnerTexts(), ["forwarded", "no answer", "rejected", "forwarded late"]);
+  assert.deepEqual(await outcomes.allInnerTexts(), ["forwarded", "no answer", "rejected", "acknowledged late"]);
   assert.equal(await outcomes.and(page.locator(".ok")).count(), 1);
 }
 

@@ -1,6 +1,7 @@
 //! The console, in a real browser.
 
-use std::net::TcpListener;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
@@ -118,6 +119,44 @@ fn the_console_shows_headroom_a_slow_controller_local_times_and_a_missing_revisi
     cluster.start().unwrap();
     cluster.wait_until_ready().unwrap();
     run_script(&cluster, None, "load.mjs", 0);
+}
+
+#[test]
+#[ignore = "needs Chromium, certutil and `npm ci`"]
+fn the_console_names_the_setpoints_that_a_start_behind_a_gateway_lacks() {
+    let spec = Spec::from_options("--cells 1 --controllers 1 --deadline-ms 4000");
+    let mut cluster = Cluster::temporary(QGATE, spec.unwrap()).unwrap();
+    let (file, gateway) =
+        (cluster.scenario.plant_file(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut plant = Plant::load(&file).unwrap();
+    let oven = &mut plant.cells[0].controllers[0];
+    let settings = format!(
+        "address = '{}'\ngateway = true\ntimeout_ms = 10000\nstation_timeout_ms = 30000\ninterlocks = [{{ \
+         start = 'unit 1 holding 100 value 1', after = ['unit 1 holding 0-1', 'unit 2 holding 0'] }}]",
+        gateway.local_addr().unwrap()
+    );
+    *oven = oven.with(&settings).unwrap();
+    fs::write(&file, plant.to_toml()).unwrap();
+    thread::spawn(move || {
+        gateway.incoming().flatten().for_each(|it| _ = thread::spawn(|| serve_units(it)))
+    });
+    cluster.start().unwrap();
+    cluster.wait_until_ready().unwrap();
+    run_script(&cluster, None, "interlock.mjs", 0);
+}
+
+/// Confirms each write of one register. That of 0xdead gets exception 11, and a read exception 2.
+fn serve_units(mut stream: TcpStream) -> io::Result<()> {
+    let mut frame = [0; 12];
+    loop {
+        stream.read_exact(&mut frame)?;
+        let exception = |code| [&frame[..5], &[3, frame[6], frame[7] | 0x80, code]].concat();
+        stream.write_all(&match frame[7..] {
+            [6, _, _, 0xde, 0xad] => exception(11),
+            [6, ..] => frame.to_vec(),
+            _ => exception(2),
+        })?;
+    }
 }
 
 /// Points a script at the first node's console, and at one cell.

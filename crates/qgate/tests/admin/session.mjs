@@ -90,18 +90,21 @@ export async function download(page) {
 }
 
 /**
- * Sends each PDU to unit 9. Like any station, it tries again if one times out.
+ * Sends each PDU to unit 9. Like any station, it tries again if one times out, and connects again
+ * if the gate has closed the connection for that.
  * @param {string[]} pdus
  */
 export async function send(pdus, port = setting.gatePort) {
-  const station = connect(port, setting.gateHost);
+  const dial = () => connect(port, setting.gateHost).on("error", console.error);
+  let station = dial();
   for (const pdu of pdus) {
     const length = (1 + pdu.length / 2).toString(16).padStart(4, "0");
-    const write = () => station.write(Buffer.from(`00070000${length}09${pdu}`, "hex"));
-    const retries = setInterval(write, 500);
-    write();
-    await once(station, "data");
-    clearInterval(retries);
+    for (let tries = 0, answer; !answer; tries++) {
+      assert.ok(tries < 240, `${pdu} gets no answer`);
+      if (!station.writable) station = dial();
+      station.write(Buffer.from(`00070000${length}09${pdu}`, "hex"));
+      answer = await once(station, "data", { signal: AbortSignal.timeout(500) }).catch(() => null);
+    }
   }
   station.destroy();
 }

@@ -44,6 +44,28 @@ fn a_name_is_found_in_any_case_and_a_wrong_one_is_an_error() {
 }
 
 #[test]
+fn a_search_for_writes_says_if_only_a_note_has_one_of_its_time() {
+    let mut bodies = traffic(0);
+    pad(&mut bodies, 3 * 4096 - 1);
+    let (time, topic, text) = (after(30 * SECOND), Topic::TakenOver, "left a write");
+    bodies.push(Record::Note { origin: ORIGIN, time, topic, node: "a", text }.to_body());
+    pad(&mut bodies, 5 * 4096);
+    settle(&mut bodies, command("oven", 60 * SECOND, &[6, 0, 1, 0, 1]), CONFIRMED);
+    let site = Site::honest(&["a"], &bodies);
+    let log = |from: u8, to: u8, more: &str| {
+        let window = format!("--from 2027-01-01T00:00:{from:02}Z --to 2027-01-01T00:00:{to:02}Z");
+        site.qgate(&format!("log a --cell paint --format jsonl {window}{more}"))
+    };
+    for more in ["", " --last 5", " --station 10.9.9.9 --register 3", " --outcome dropped"] {
+        assert!(log(30, 31, more).expect(0, "`taken_over` quote them").out.is_empty());
+    }
+    assert_eq!(log(30, 31, " --events").json()[0]["event"], "taken_over");
+    for silent in [log(5, 10, ""), log(30, 31, " --outcome forwarded")] {
+        assert_eq!(silent.expect(0, "").err, "");
+    }
+}
+
+#[test]
 fn writes_that_were_only_counted_are_noted_in_any_part_of_their_time() {
     let mut bodies = traffic(0);
     bodies.push(

@@ -265,7 +265,7 @@ impl Site {
         self.run(Command::new(env!("CARGO_BIN_EXE_qgate")).args(words.split(' ').chain(flag)))
     }
 
-    /// Runs the verifier that was written from `docs/internals/formats.md`.
+    /// Runs the verifier that was written from `docs/reference/formats.md`.
     pub(crate) fn python(&self, words: &str) -> Output {
         let verifier = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify.py");
         self.run(Command::new("python3").arg(verifier).args(words.split(' ')))

@@ -20,7 +20,9 @@ use tempfile::TempDir;
 use crate::rig::{Device, QGATE, Running, Station, await_snapshot, eventually};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
-const COMMITS: [&str; 6] = ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479", "400764ed"];
+/// One for each record format.
+const COMMITS: [&str; 7] =
+    ["36dc325", "b841f23", "49e09ef", "ba558648", "53f97479", "400764ed", "faf3eebb"];
 
 /// What a release left in its folder under `tests/released`.
 struct Release {
@@ -97,13 +99,26 @@ fn commit_400764ed_opens_whole_and_takes_more_writes() {
         writes: 4165,
         fingerprint: "f9b95c417a60",
         last_record: (4242, "dd2c6c65ad02e1a76ba256ed32e0fa11fb77810dc0723ecbded432de662a158b"),
-        while_running: |dir| {
-            take_up_readers_files(dir);
-            take_up_revisions(dir);
-            let lot = output(dir, "report plant.toml --cell paint --lot L1");
-            assert!(lot.contains("4159"), "{lot}");
-        },
+        while_running: take_up_everything,
     });
+}
+
+#[test]
+fn commit_faf3eebb_opens_whole_and_takes_more_writes() {
+    assert_opens_whole_and_goes_on(&Release {
+        commit: "faf3eebb",
+        writes: 4167,
+        fingerprint: "0597d03053a9",
+        last_record: (4244, "b27f35e0fbb4a2e4e4b8ef30496e397f3bff6ff5233b9b84c9ac778776452926"),
+        while_running: take_up_everything,
+    });
+}
+
+fn take_up_everything(dir: &Path) {
+    take_up_readers_files(dir);
+    take_up_revisions(dir);
+    let lot = output(dir, "report plant.toml --cell paint --lot L1");
+    assert!(lot.contains("4159"), "{lot}");
 }
 
 fn take_up_revisions(dir: &Path) {
@@ -169,13 +184,17 @@ fn a_node_that_is_started_beside_peers_of_an_earlier_release_leaves_its_folder_a
     let old_peer = TcpListener::bind(b.listen_address(b.peer_port)).unwrap();
     let mut mistake = start("a");
     // The second greeting shows that the first has not ended the wait.
-    for _ in 0..2 {
+    let greet = || {
         let tls = ServerConnection::new(Tls::load(&plant, "b").unwrap().server_config()).unwrap();
         let (mut stream, mut greeting) =
             (StreamOwned::new(tls, old_peer.accept().unwrap().0), [0; 6]);
-        stream.read_exact(&mut greeting).unwrap();
+        stream.read_exact(&mut greeting)?;
         greeting[..2].copy_from_slice(&6u16.to_be_bytes());
-        stream.write_all(&greeting).unwrap();
+        stream.write_all(&greeting)
+    };
+    for _ in 0..2 {
+        // On a busy machine the node may give up a handshake, and dial again.
+        eventually(|| greet().map_err(|it| it.to_string()));
     }
     eventually(|| {
         let log = fs::read_to_string(dir.join("a.log")).unwrap();
@@ -199,12 +218,14 @@ fn a_plant_file_with_every_setting_of_a_release_keeps_its_meaning() {
         ("b841f23", "e759cd6fe524"),
         ("49e09ef", "1e7d99786c26"),
         ("400764ed", "cd314be908a9"),
+        ("faf3eebb", "58044617d642"),
     ] {
         let copy = copy_of(commit);
         let plant = qgate_config::Plant::load(copy.path().join("every-setting.toml")).unwrap();
-        assert!(plant.fingerprint().to_string().starts_with(fingerprint));
-        // The later two have a device without ids that answers no reads.
-        assert_eq!(plant.shut_controllers().len(), usize::from(commit != "36dc325"));
+        assert_eq!(&plant.fingerprint().to_string()[..12], fingerprint);
+        // These have a device without ids that answers no reads, and predate `echoes`.
+        let is_shut = (2..7).contains(&format_of(commit));
+        assert_eq!(plant.shut_controllers().len(), usize::from(is_shut));
     }
 }
 
@@ -254,6 +275,9 @@ fn the_report_of_a_released_node_is_understood() {
     let text = include_str!("../released/b841f23/node-report.json");
     let report: qgate_admin::Report = serde_json::from_str(text).unwrap();
     assert_eq!(report.snapshot.cell("paint").unwrap().addresses.len(), 2);
+    let text = include_str!("../released/faf3eebb/node-report.json");
+    let report: qgate_admin::Report = serde_json::from_str(text).unwrap();
+    assert_eq!(report.snapshot.cell("paint").unwrap().status.phase, Phase::Active);
 }
 
 #[test]
@@ -305,10 +329,7 @@ fn backup_of(commit: &str) -> TempDir {
         Command::new("cp").args(["-R", &original]).arg(copy.path()).status().unwrap().success()
     );
     // From format 3 on, a log file that lacks its zeros counts as cut.
-    let logs = NODES
-        .iter()
-        .filter(|_| matches!(commit, "49e09ef" | "ba558648" | "53f97479" | "400764ed"))
-        .map(|it| copy.path().join(it));
+    let logs = NODES.iter().filter(|_| format_of(commit) >= 3).map(|it| copy.path().join(it));
     for entry in logs.flat_map(|node| fs::read_dir(node.join("log")).unwrap()) {
         let path = entry.unwrap().path();
         if path.extension().is_some_and(|it| it == "wal") {
@@ -318,9 +339,13 @@ fn backup_of(commit: &str) -> TempDir {
     copy
 }
 
+fn format_of(commit: &str) -> usize {
+    COMMITS.iter().position(|&it| it == commit).unwrap() + 1
+}
+
 /// The option for an export from before 0.6.0, which has no seal.
 fn records_only(commit: &str) -> &'static str {
-    if commit == "400764ed" { "" } else { " --records-only" }
+    if format_of(commit) >= 6 { "" } else { " --records-only" }
 }
 
 fn assert_opens_whole_and_goes_on(release: &Release) {
@@ -354,7 +379,7 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let reads = device.received().iter().take_while(|pdu| pdu[0] == 3).count();
     // Format 4 lists the writes that may lie unread.
     assert!(
-        reads >= 3 || matches!(release.commit, "ba558648" | "53f97479" | "400764ed"),
+        reads >= 3 || format_of(release.commit) >= 4,
         "an unread write from before the upgrade could pass after {reads} reads"
     );
     for node in NODES {
@@ -378,7 +403,9 @@ fn assert_opens_whole_and_goes_on(release: &Release) {
     let proof = output(dir, &format!("prove plant.toml --cell paint --index {}", old["index"]));
     fs::write(dir.join("proof.json"), proof).unwrap();
     assert!(output(dir, "verify plant.toml proof.json").contains(&old["pdu"].to_string()));
-    assert_eq!(output(dir, "log a --cell paint --events").matches("after a break").count(), 1);
+    // From format 7 on, the folders come with a break of their own.
+    let breaks = output(dir, "log a --cell paint --events").matches("after a break").count();
+    assert_eq!(breaks, 1 + usize::from(format_of(release.commit) >= 7));
     (release.while_running)(dir);
     drop(running);
 

@@ -45,7 +45,7 @@ mod ways;
 pub use blocked::{Attempt, Blocked, BlockedCounts, Obstacle};
 pub use blocks::restore_blocks;
 pub use forwarding::{ForwardingError, block_forwarding, check_forwarding};
-pub use parting::{close_briskly, close_leaving_port};
+pub use parting::{can_free_ports, close_briskly, close_leaving_port};
 pub use repair::{Position, bind_beside_listeners, can_probe, sequence_after_syn, silence};
 pub use service::{Addresses, Watch, check};
 pub use speaker::State;

@@ -6,13 +6,15 @@
 //! device's, so it must never get there.
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W};
 use socket2::{SockFilter, SockRef};
 
-use crate::repair::{end_repair, get, sequences, set, silence};
+use crate::repair::{end_repair, get, is_allowed, sequences, set, silence};
 
 const TCP_ESTABLISHED: u8 = 1;
 const TCPI_OPT_TIMESTAMPS: u8 = 1;
@@ -59,6 +61,38 @@ pub fn close_leaving_port(socket: impl AsFd) -> io::Result<()> {
     }
     own.set_tcp_user_timeout(Some(FIN_WAIT))?;
     if close_would_keep_port(&socket) { close_briskly(&socket) } else { own.set_linger(None) }
+}
+
+/// Whether this process can take a port back from a connection that a killed process has left closing.
+///
+/// That is tried once, on loopback. Some kernels lack the call, and some take it and keep the socket.
+pub fn can_free_ports() -> bool {
+    static CAN: LazyLock<bool> = LazyLock::new(|| {
+        is_allowed() && [false, true].into_iter().all(|it| frees_port(it).unwrap_or(false))
+    });
+    *CAN
+}
+
+fn frees_port(is_fin_lost: bool) -> io::Result<bool> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let own = TcpStream::connect_timeout(&listener.local_addr()?, FIN_WAIT)?;
+    let (other, _) = listener.accept()?;
+    SockRef::from(&other).set_linger(Some(Duration::ZERO))?;
+    if is_fin_lost {
+        SockRef::from(&other).attach_filter(&[SockFilter::new(
+            (BPF_RET | BPF_K) as u16,
+            0,
+            0,
+            0,
+        )])?;
+    } else {
+        SockRef::from(&other).set_tcp_quickack(true)?;
+    }
+    let (SocketAddr::V4(from), SocketAddr::V4(to)) = (own.local_addr()?, own.peer_addr()?) else {
+        return Ok(false);
+    };
+    drop(own);
+    Ok(qgate_netlink::end_orphan(from, to, 0)? && !qgate_netlink::end_orphan(from, to, 0)?)
 }
 
 fn state_and_options(socket: impl AsFd) -> io::Result<(u8, u8)> {

@@ -40,7 +40,12 @@ pub struct Addresses {
 pub struct Watch {
     board: Arc<Board>,
     seen: u64,
+    changed: Changed,
 }
+
+/// The addresses whose states have changed since a watcher last asked.
+type Changed = Arc<Mutex<BTreeSet<IpAddr>>>;
+type Wake = Box<dyn Fn() + Send>;
 
 struct Shared {
     surveyor: Mutex<Surveyor>,
@@ -61,12 +66,14 @@ pub(crate) struct Board {
     pub(crate) ways: Ways,
     pub(crate) blocked: BlockedCounts,
     knocks: Mutex<BTreeMap<IpAddr, Knocks>>,
-    watchers: Mutex<Vec<Box<dyn Fn() + Send>>>,
+    watchers: Mutex<Vec<(Changed, Wake)>>,
 }
 
 impl Addresses {
     /// Starts with no addresses, which needs no privilege.
     pub fn start() -> io::Result<Self> {
+        // The first call may wait for the kernel to load a module, which a takeover must not.
+        crate::can_free_ports();
         let (poll, (orders, inbox), board) = (Poll::new()?, channel(), Arc::<Board>::default());
         let waker = Waker::new(poll.registry(), Token(0))?;
         let responder = Responder::new(poll, inbox, board.clone())?;
@@ -181,16 +188,20 @@ impl Addresses {
 
     /// Has `wake` called, on another thread, whenever a state changes.
     pub fn watch(&self, wake: impl Fn() + Send + 'static) -> Watch {
-        self.shared.board.watchers.lock().push(Box::new(wake));
-        Watch { board: self.shared.board.clone(), seen: u64::MAX }
+        let changed = Changed::default();
+        self.shared.board.watchers.lock().push((changed.clone(), Box::new(wake)));
+        Watch { board: self.shared.board.clone(), seen: u64::MAX, changed }
     }
 }
 
 impl Watch {
-    /// Whether any state may have changed since the last call.
-    pub fn has_news(&mut self) -> bool {
+    /// The addresses whose states have changed since the last call.
+    pub fn take_changed(&mut self) -> BTreeSet<IpAddr> {
         let version = self.board.version.load(Ordering::Acquire);
-        std::mem::replace(&mut self.seen, version) != version
+        match std::mem::replace(&mut self.seen, version) == version {
+            true => BTreeSet::new(),
+            false => std::mem::take(&mut *self.changed.lock()),
+        }
     }
 
     /// How `address` stands.
@@ -293,8 +304,10 @@ impl Board {
         if news.is_empty() {
             return;
         }
-        let mut new_troubles = Vec::new();
+        let (mut new_troubles, addresses) =
+            (Vec::new(), Vec::from_iter(news.iter().map(|it| it.0)));
         for (address, state) in news {
+            self.ways.set_isolated(address, state.as_ref().and_then(|it| it.isolated_by));
             let former = states.remove(&address).and_then(|it| it.trouble);
             let Some(state) = state else { continue };
             if state.trouble != former {
@@ -302,10 +315,12 @@ impl Board {
             }
             states.insert(address, state);
         }
-        self.ways.set_isolated(|address| states.get(address)?.isolated_by);
         drop(states);
+        let watchers = self.watchers.lock();
+        watchers.iter().for_each(|(changed, _)| changed.lock().extend(&addresses));
         self.version.fetch_add(1, Ordering::Release);
-        self.watchers.lock().iter().for_each(|wake| wake());
+        watchers.iter().for_each(|(_, wake)| wake());
+        drop(watchers);
         // One cause often concerns all of a node's addresses.
         let mut troubles = BTreeMap::<String, Vec<_>>::new();
         for (address, trouble) in new_troubles {

@@ -100,6 +100,8 @@ pub(crate) struct Speaker {
     listens_since: Option<Instant>,
     /// That wait has been long.
     is_deaf: bool,
+    /// How long its very first probe waits for those of other addresses.
+    pub(crate) first_delay: Duration,
     first_probes_left: u32,
     is_probed: bool,
     /// When the next probe is due, until it is probed.
@@ -142,6 +144,7 @@ impl Speaker {
             hand_back: None,
             listens_since: Some(now),
             is_deaf: false,
+            first_delay: Duration::ZERO,
             first_probes_left: FIRST_PROBES,
             is_probed: false,
             probe_at: now,
@@ -262,6 +265,10 @@ impl Speaker {
             if self.stranger.take_if(|stranger| stranger.id == mac).is_some() {
                 self.sighting = None;
             }
+            // One probe does for an address that is the cell's, and each costs its holder an answer.
+            if !self.is_the_cells && self.isolation.is_none() {
+                self.first_probes_left = u32::from(self.first_probes_left == FIRST_PROBES);
+            }
             self.is_the_cells = true;
         }
         match arp.epoch() {
@@ -300,7 +307,7 @@ impl Speaker {
             .take_if(|since| self.is_the_cells || answered_at >= Some(*since))
             .is_some()
         {
-            self.probe_at = now;
+            self.probe_at = now + std::mem::take(&mut self.first_delay);
         }
         self.is_deaf = self.listens_since.is_some_and(|at| now >= at + MISSED_PROBES * PROBE_GAP);
     }

@@ -23,6 +23,10 @@ use crate::survey::{Port, Sites};
 /// The least time between two routine checks. Each sends one packet by each interface, and a holder
 /// also answers those of its two peers.
 pub(crate) const CHECK_GAP: Duration = Duration::from_millis(250);
+/// New addresses begin their probes so many at a time, and this far apart. A large hall's would
+/// otherwise keep a core of each peer from its event loops for most of a deadline.
+const FIRST_BATCH: u32 = 16;
+const FIRST_BATCH_GAP: Duration = Duration::from_millis(4);
 
 pub(crate) struct Speakers {
     speakers: BTreeMap<IpAddr, Speaker>,
@@ -76,11 +80,16 @@ impl Speakers {
         self.links = sites.values().filter_map(|it| Some(it.port.as_ref().ok()?.link)).collect();
         self.links.sort_by_key(|link| link.interface);
         self.links.dedup();
+        let mut delays = (0..).map(|count| FIRST_BATCH_GAP * (count / FIRST_BATCH));
         for (address, site) in sites {
-            let speaker = self.speakers.entry(address).or_insert_with(|| match address {
-                IpAddr::V4(address) => Speaker::new(now, address, site.clone()),
-                // It has no port, so it never speaks.
-                IpAddr::V6(_) => Speaker::new(now, Ipv4Addr::UNSPECIFIED, site.clone()),
+            let speaker = self.speakers.entry(address).or_insert_with(|| {
+                let mut speaker = match address {
+                    IpAddr::V4(address) => Speaker::new(now, address, site.clone()),
+                    // It has no port, so it never speaks.
+                    IpAddr::V6(_) => Speaker::new(now, Ipv4Addr::UNSPECIFIED, site.clone()),
+                };
+                speaker.first_delay = delays.next().expect("they never end");
+                speaker
             });
             speaker.set_site(now, site);
             speaker.set_released(now, self.released.contains(&address));

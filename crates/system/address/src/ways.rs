@@ -37,9 +37,9 @@ impl Ways {
         *ways = addresses.map(with_way).collect();
     }
 
-    pub(crate) fn set_isolated(&self, interface_of: impl Fn(&IpAddr) -> Option<u32>) {
-        for (address, way) in &mut *self.0.lock() {
-            *way = interface_of(address).and_then(NonZeroU32::new).map_or(Way::None, Way::Only);
+    pub(crate) fn set_isolated(&self, address: IpAddr, interface: Option<u32>) {
+        if let Some(way) = self.0.lock().get_mut(&address) {
+            *way = interface.and_then(NonZeroU32::new).map_or(Way::None, Way::Only);
         }
     }
 }

@@ -33,12 +33,14 @@ use crate::sys;
 pub(crate) const PRIORITY_INTERACTIVE: u32 = 6;
 /// Gives a lost request two more chances inside the default deadline.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
+/// A device on Linux delays its acknowledgement of a FIN by 40 ms and a tick.
+const CLOSE_TIME: Duration = Duration::from_millis(50);
 const DIALLED: &str = "a line uses only the sockets that it has dialled";
 const HAS_OPTION: &str = "every TCP socket has this option";
 
 /// When their process dies, the kernel closes them in the ordinary way, and the fence goes on
 /// stopping late writes. It resets those that have carried a write without a fence, and those from
-/// the shared port, which an unanswered FIN would keep from the node's next process.
+/// the shared port if a FIN could keep that from the next connection.
 pub struct TcpSockets {
     registry: Arc<Registry>,
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
@@ -54,6 +56,10 @@ pub struct TcpSockets {
     is_shared_unanswered: bool,
     /// What would reset the first handshake of that run.
     first_abandoned: Option<u32>,
+    /// Until then, what keeps the shared port is our own close, which is left to finish.
+    closing_until: Instant,
+    /// The device has closed a connection. If its FIN crossed ours, it would keep the port in `TIME_WAIT`.
+    may_close_first: bool,
 }
 
 struct Open {
@@ -115,6 +121,8 @@ impl TcpSockets {
             ways: Ways::default(),
             is_shared_unanswered: false,
             first_abandoned: None,
+            closing_until: Instant::default(),
+            may_close_first: false,
         }
     }
 
@@ -201,6 +209,26 @@ impl TcpSockets {
         }
         self.keep(id, stream, aim, dial.is_shared)?;
         Ok(SocketPath { source, guard, retransmit_after })
+    }
+
+    /// Runs `connect`, and once more if a killed process's connection was keeping the shared port.
+    fn with_port<T>(
+        &mut self,
+        source: SocketAddr,
+        connect: impl Fn(&mut Self) -> Result<T, DialError>,
+    ) -> Result<T, DialError> {
+        let result = connect(self);
+        if let Err(DialError::Failed(error) | DialError::SourceUnavailable(_, error)) = &result
+            && matches!(error.kind(), io::ErrorKind::AddrNotAvailable | io::ErrorKind::AddrInUse)
+            && self.now() >= self.closing_until
+            && qgate_address::can_free_ports()
+            && let Ok(Aim { address: SocketAddr::V4(to), interface, .. }) = self.aim()
+            && let SocketAddr::V4(from) = source
+            && qgate_netlink::end_orphan(from, to, interface.map_or(0, u32::from)).unwrap_or(false)
+        {
+            return connect(self);
+        }
+        result
     }
 
     /// A new socket, and how soon it repeats a lost segment if that is within milliseconds.
@@ -329,14 +357,22 @@ impl Sockets for TcpSockets {
     }
 
     fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
-        self.try_dial(id, dial).inspect_err(|_| self.resolver.note_failure())
+        let dialled = match dial.source.filter(|_| dial.is_shared) {
+            Some(source) => self.with_port(source, |it| it.try_dial(id, dial)),
+            None => self.try_dial(id, dial),
+        };
+        dialled.inspect_err(|_| self.resolver.note_failure())
     }
 
     fn is_established(&mut self, id: SocketId) -> io::Result<bool> {
+        let may_close_first = self.may_close_first;
         let open = self.get_mut(id);
         open.is_established = open.stream.peer_addr().is_ok();
         let (is_established, error) = (open.is_established, open.stream.take_error()?);
-        if open.is_shared && is_established {
+        if open.is_shared
+            && is_established
+            && (may_close_first || open.to.is_ipv6() || !qgate_address::can_free_ports())
+        {
             reset_on_close(&open.stream)?;
         }
         if open.is_shared && (is_established || error.is_some()) {
@@ -404,6 +440,7 @@ impl Sockets for TcpSockets {
         let Open { stream, traffic, .. } = self.get_mut(id);
         let len = rustix::net::recv(&*stream, spare_capacity(input), RecvFlags::empty())?.0;
         traffic.received += len as u64;
+        self.may_close_first |= len == 0;
         Ok(len)
     }
 
@@ -479,6 +516,7 @@ impl Sockets for TcpSockets {
         }
         if open.is_shared {
             (self.is_shared_unanswered, self.first_abandoned) = (false, None);
+            self.closing_until = self.now() + CLOSE_TIME;
         }
         self.open[id.0] = None;
     }
@@ -514,7 +552,7 @@ impl Sockets for TcpSockets {
         state: &SocketState,
         round_trip: Duration,
     ) -> Result<SocketPath, DialError> {
-        self.try_adopt(id, source, state, round_trip)
+        self.with_port(source, |it| it.try_adopt(id, source, state, round_trip))
     }
 
     fn reset_parked(&mut self, source: SocketAddr, state: &SocketState) {

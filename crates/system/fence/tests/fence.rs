@@ -6,7 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream, UdpSocket};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use qgate_fence::{Error, Fence, HORIZON, Mark, Mode, Policy, Route, installed, now_ns, remove};
+use qgate_fence::{
+    Error, Fence, Guards, HORIZON, Mark, Mode, Policy, Route, installed, now_ns, remove,
+};
 use qgate_netlab::Host;
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use socket2::SockRef;
@@ -412,6 +414,21 @@ fn two_capabilities_are_needed_and_enough() {
     let enough = CapabilitySet::BPF | CapabilitySet::NET_ADMIN;
     assert_eq!(raise_with(enough, Policy::Auto).unwrap(), Mode::On);
     assert!(refused(), "another node's filter is no use to one that can't set marks");
+}
+
+/// The packaged service lacks `CAP_PERFMON`, without which the kernel's verifier is stricter.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn the_same_two_are_enough_to_keep_connections() {
+    let (node, _station) = Host::pair();
+    let start_with = |set| {
+        node.run(|| {
+            keep_only(set);
+            Guards::start(b"node").map(drop)
+        })
+    };
+    start_with(CapabilitySet::BPF | CapabilitySet::NET_ADMIN).unwrap();
+    assert!(start_with(CapabilitySet::NET_ADMIN).is_err());
 }
 
 fn raise(node: &Host, address: IpAddr) -> Result<Fence, Error> {

@@ -24,7 +24,7 @@ use netlink_sys::Socket;
 
 pub use self::changes::Changes;
 pub use self::firewall::Firewall;
-pub use self::orphans::marks_of_sending_orphans;
+pub use self::orphans::{end_orphan, marks_of_sending_orphans};
 pub use self::policies::Policies;
 pub use self::tracking::forget_connection;
 

@@ -105,10 +105,8 @@ impl CellAddresses {
 
     /// Tells the engine of each standing that has changed.
     pub(crate) fn report(&mut self, engine: &mut Engine) {
-        if !self.watch.has_news() {
-            return;
-        }
-        for (&address, (cell, told)) in &mut self.told {
+        for address in self.watch.take_changed() {
+            let Some((cell, told)) = self.told.get_mut(&address) else { continue };
             let standing = self.watch.state(address).standing;
             if std::mem::replace(told, standing) != standing {
                 engine.handle_standing(crate::clock::now(), *cell, address, standing);

@@ -2,11 +2,10 @@
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use qgate_admin::Histogram;
-use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress, Urgency};
+use qgate_cell::{Ballot, CellId, CellKey, Journal, KeptKey, Progress, Timing, Urgency};
 use qgate_chain::{Hash, Outcome, WriteRef};
 use qgate_priority::channel::Sender;
 use qgate_store::{Demand, LogWriter, Notice};
@@ -14,6 +13,7 @@ use qgate_store::{Demand, LogWriter, Notice};
 /// The store's [`LogWriter`], which also measures how long flushes take and forwarded writes wait.
 pub(crate) struct MeteredLog {
     log: LogWriter,
+    wait_queued: Duration,
     flushes: VecDeque<Flush>,
     /// The sum of the loop's stalls.
     stalled: Duration,
@@ -35,16 +35,24 @@ struct Flush {
 }
 
 impl MeteredLog {
-    pub(crate) fn new(log: LogWriter) -> Self {
+    pub(crate) fn new(log: LogWriter, timing: &Timing) -> Self {
         let (flushes, stalled, ended, flush_times, waits) = Default::default();
-        Self { log, flushes, stalled, ended, flush_times, waits }
+        Self {
+            log,
+            wait_queued: timing.queued_flush_wait(),
+            flushes,
+            stalled,
+            ended,
+            flush_times,
+            waits,
+        }
     }
 
     /// Hands over the batch that the engine has closed. Writes may wait for others to join their flush.
-    pub(crate) fn flush(&mut self, urgency: Urgency, gap: Range<Duration>) {
+    pub(crate) fn flush(&mut self, urgency: Urgency, wait_max: Duration) {
         self.flushes.push_back(Flush { seen: OnceCell::new(), done: None, stalled: self.stalled });
         self.log.flush(match urgency {
-            Urgency::Writes(writes) => Demand { writes, wait_min: gap.start, wait_max: gap.end },
+            Urgency::Writes(writes) => Demand { writes, wait_max, wait_queued: self.wait_queued },
             Urgency::Cell => Demand::AT_ONCE,
         });
     }

@@ -7,12 +7,17 @@ use qgate_priority::channel::{RecvTimeoutError, channel};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use crate::event_loop::HANDOVER_TIME_MAX;
 use crate::order::Order;
 use crate::supervisor::Supervisor;
 use crate::{Error, Options, old_folder};
 
 /// How long a node may take to stop, however stuck its disk is.
 const STOP_TIME_MAX: Duration = Duration::from_secs(20);
+// The last cell's handover must end before that.
+const _: () = assert!(
+    qgate_cell::TURNS_TIME_MAX.as_secs() + HANDOVER_TIME_MAX.as_secs() < STOP_TIME_MAX.as_secs()
+);
 
 enum Happening {
     StopSignal,

@@ -18,6 +18,7 @@ const CORES_MIN: u32 = 16;
 pub(crate) struct DiskCore {
     core: usize,
     is_crowded: bool,
+    is_kept: bool,
 }
 
 impl DiskCore {
@@ -26,18 +27,24 @@ impl DiskCore {
         let id = fs::metadata(folder).ok()?.dev();
         let device =
             fs::canonicalize(format!("/sys/dev/block/{}:{}", major(id), minor(id))).ok()?;
-        Some(Self { core: interrupted_by(&device, Path::new("/"))?, is_crowded: false })
+        Some(Self {
+            core: interrupted_by(&device, Path::new("/"))?,
+            is_crowded: false,
+            is_kept: false,
+        })
     }
 
     /// Moves the calling thread to that core, or back to all of the process's. It makes system calls
-    /// only at a change.
-    pub(crate) fn follow(&mut self, is_crowded: bool) {
+    /// only at a change, and says whether the thread is kept on that core.
+    pub(crate) fn follow(&mut self, is_crowded: bool) -> bool {
         if std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded
             && let Ok(allowed) = sched_getaffinity(Some(getpid()))
         {
             // No promise depends on where the thread runs.
-            _ = sched_setaffinity(None, &self.choose(allowed));
+            let chosen = self.choose(allowed);
+            self.is_kept = sched_setaffinity(None, &chosen).is_ok() && chosen != allowed;
         }
+        self.is_kept
     }
 
     fn choose(&self, mut cores: CpuSet) -> CpuSet {
@@ -108,7 +115,9 @@ mod tests {
 
     #[test]
     fn the_core_is_chosen_only_on_a_large_crowded_machine_that_allows_it() {
-        let chosen = |is_crowded, allowed| DiskCore { core: 3, is_crowded }.choose(cores(allowed));
+        let chosen = |is_crowded, allowed| {
+            DiskCore { core: 3, is_crowded, is_kept: false }.choose(cores(allowed))
+        };
         assert_eq!(chosen(true, 0..32), cores(3..4));
         assert_eq!(chosen(false, 0..32), cores(0..32));
         assert_eq!(chosen(true, 0..8), cores(0..8));
@@ -119,11 +128,11 @@ mod tests {
     fn the_thread_gets_its_cores_back_when_the_crowd_has_gone() {
         let allowed = sched_getaffinity(None).unwrap();
         let core = (0..CpuSet::MAX_CPU).find(|&core| allowed.is_set(core)).unwrap();
-        let mut disk = DiskCore { core, is_crowded: false };
-        disk.follow(true);
+        let mut disk = DiskCore { core, is_crowded: false, is_kept: false };
+        assert_eq!(disk.follow(true), allowed.count() >= CORES_MIN);
         let wanted = if allowed.count() >= CORES_MIN { cores(core..core + 1) } else { allowed };
         assert_eq!(sched_getaffinity(None).unwrap(), wanted);
-        disk.follow(false);
+        assert!(!disk.follow(false));
         assert_eq!(sched_getaffinity(None).unwrap(), allowed);
     }
 }

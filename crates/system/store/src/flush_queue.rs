@@ -96,9 +96,10 @@ impl FlushQueue {
     }
 
     /// Tells the schedule about the flush that [`Self::wait`] gave out.
-    pub(crate) fn handle_flushed(&self, began: Instant, took: Duration) {
+    pub(crate) fn handle_flushed(&self, began: Instant, took: Duration, is_queued: bool) {
         let mut state = self.state.lock();
         let writes = state.last.map_or(0, |last| last.writes);
         state.schedule.handle_flush(began, took, writes);
+        state.schedule.handle_queue(is_queued.then_some(took));
     }
 }

@@ -45,11 +45,10 @@ impl Flusher {
         let (mut flush, mut check_at) = (Flush::default(), Instant::now() + MEMO_CHECK_INTERVAL);
         let mut disk_core = DiskCore::of(&self.shared.folder.log());
         loop {
-            if let Some(core) = &mut disk_core {
-                core.follow(self.shared.is_crowded.load(Relaxed));
-            }
+            let is_crowded = self.shared.is_crowded.load(Relaxed);
+            let is_queued = disk_core.as_mut().is_some_and(|it| it.follow(is_crowded));
             match self.shared.queue.wait(&mut flush, check_at) {
-                Wake::Due => self.flush(&mut flush)?,
+                Wake::Due => self.flush(&mut flush, is_queued)?,
                 Wake::Idle => {
                     self.check_memo();
                     check_at = Instant::now() + MEMO_CHECK_INTERVAL;
@@ -60,7 +59,7 @@ impl Flusher {
     }
 
     /// Flushes and reports the batches, and leaves `flush` empty.
-    fn flush(&mut self, flush: &mut Flush) -> Result<(), Error> {
+    fn flush(&mut self, flush: &mut Flush, is_queued: bool) -> Result<(), Error> {
         let mut took = None;
         if !flush.payload.is_empty() {
             self.wait_for_sealer();
@@ -73,7 +72,12 @@ impl Flusher {
             };
             flush.payload.clear();
             flush.payload.shrink_to(KEPT_BYTES);
-            took = self.shared.failure().is_none().then(|| self.write(payload)).transpose()?;
+            took = self
+                .shared
+                .failure()
+                .is_none()
+                .then(|| self.write(payload, is_queued))
+                .transpose()?;
         }
         if self.shared.failure().is_none() {
             flush.inboxes.iter().for_each(|inbox| inbox.leave(Notice::Flushed(took.take())));
@@ -93,7 +97,7 @@ impl Flusher {
     }
 
     /// Makes one batch durable, and says how long the disk took.
-    fn write(&mut self, payload: Vec<u8>) -> Result<Duration, Error> {
+    fn write(&mut self, payload: Vec<u8>, is_queued: bool) -> Result<Duration, Error> {
         let len = Alignment::Sector.framed_len(&payload);
         let end = self.position.offset + len as u64;
         // Without a spare the file grows, which is slower than overwriting but needs no waiting.
@@ -112,7 +116,7 @@ impl Flusher {
         let took = began.elapsed();
         self.scratch.clear();
         self.scratch.shrink_to(KEPT_BYTES);
-        self.shared.queue.handle_flushed(began, took);
+        self.shared.queue.handle_flushed(began, took, is_queued);
         let weight = payload.len().max(len / PADDED_PER_BACKLOG_BYTE);
         self.shared.backlog_bytes.fetch_add(weight as u64, Relaxed);
         self.memo.flushed(self.position);

@@ -12,6 +12,9 @@ const WEAR_GAP: Duration = Duration::from_millis(2);
 const WRITES_MAX: u32 = 6;
 /// One stall says little about the next flush.
 const FLUSH_TIME_MAX: Duration = Duration::from_millis(1);
+/// Flushers that queue on their disk's core each wait so many times as long as a flush takes.
+/// That keeps the core from filling, where a write would wait for its turn twice.
+const QUEUED_GAP_FLUSHES: u32 = 4;
 /// The rate of writes is an average over about this long, so that a short burst waits for nothing.
 const RATE_SPAN: Duration = Duration::from_millis(100);
 
@@ -20,6 +23,8 @@ pub(crate) struct Schedule {
     began: Instant,
     /// A moving average of what a flush takes.
     flush_time: Duration,
+    /// The same with the wait for the disk's core, or zero while the flusher isn't kept there.
+    queued_time: Duration,
     /// The writes of about the last [`RATE_SPAN`].
     recent_writes: f32,
     /// How many writes the next flush waits for.
@@ -31,35 +36,36 @@ pub(crate) struct Schedule {
 pub struct Demand {
     /// How many writes.
     pub writes: u32,
-    /// The flush is due no sooner than this after the last one began, however many they are.
-    pub wait_min: Duration,
-    /// It's due this long after, however few they are.
+    /// The flush is due this long after the last one began, however few they are.
     pub wait_max: Duration,
+    /// Where many nodes share the disk, it may be put off for up to this long instead.
+    pub wait_queued: Duration,
 }
 
 impl Demand {
     /// A flush that is to wait for nothing.
     pub const AT_ONCE: Self =
-        Self { writes: 0, wait_min: Duration::ZERO, wait_max: Duration::ZERO };
+        Self { writes: 0, wait_max: Duration::ZERO, wait_queued: Duration::ZERO };
 
     pub(crate) fn and(self, other: Self) -> Self {
         Self {
             writes: self.writes + other.writes,
-            // The loops share their cores, so one that is full speaks for all.
-            wait_min: self.wait_min.max(other.wait_min),
             wait_max: self.wait_max.min(other.wait_max),
+            wait_queued: self.wait_queued.min(other.wait_queued),
         }
     }
 }
 
 impl Schedule {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { began: now, flush_time: Duration::ZERO, recent_writes: 0.0, wanted: 1 }
+        let (flush_time, queued_time) = Default::default();
+        Self { began: now, flush_time, queued_time, recent_writes: 0.0, wanted: 1 }
     }
 
-    pub(crate) fn due_at(&self, Demand { writes, wait_min, wait_max }: Demand) -> Instant {
-        let least = self.gap_min().max(wait_min).min(wait_max);
-        self.began + if writes < self.wanted { wait_max } else { least }
+    pub(crate) fn due_at(&self, demand: Demand) -> Instant {
+        let Demand { writes, wait_max, wait_queued } = demand;
+        let gap = if writes < self.wanted { wait_max } else { self.gap_min().min(wait_max) };
+        self.began + gap.max(wait_queued.min(QUEUED_GAP_FLUSHES * self.queued_time))
     }
 
     /// When a flush like the `last` will probably be due, unless enough writes come sooner.
@@ -78,6 +84,11 @@ impl Schedule {
         self.wanted = for_wear.clamp(1, WRITES_MAX);
     }
 
+    /// Notes how long a flush took on its disk's core, or that it ran elsewhere.
+    pub(crate) fn handle_queue(&mut self, took: Option<Duration>) {
+        self.queued_time = took.map_or(Duration::ZERO, |took| (self.queued_time * 15 + took) / 16);
+    }
+
     /// The least time from the start of one flush to the start of the next.
     fn gap_min(&self) -> Duration {
         2 * self.flush_time
@@ -90,7 +101,6 @@ mod tests {
 
     const FLUSH_TIME: Duration = Duration::from_micros(100);
     const WAIT_MAX: Duration = Duration::from_millis(3);
-    const PATIENT: Demand = Demand { wait_max: WAIT_MAX, ..Demand::AT_ONCE };
     const SECONDS: u32 = 10;
 
     /// The flushes a second, and the median and longest wait in microseconds, of writes at random times.
@@ -106,7 +116,8 @@ mod tests {
         }));
         let (mut rest, mut flushes, mut waits) = (&arrivals[..], 0, Vec::new());
         while !rest.is_empty() {
-            let due = |writes| schedule.due_at(Demand { writes, ..PATIENT });
+            let due =
+                |writes| schedule.due_at(Demand { writes, wait_max: WAIT_MAX, ..Demand::AT_ONCE });
             let starts = (1..=WRITES_MAX).zip(rest).map(|(writes, &at)| due(writes).max(at));
             let began = starts.min().unwrap().max(now);
             now = began + FLUSH_TIME;
@@ -134,11 +145,17 @@ mod tests {
     }
 
     #[test]
-    fn a_full_loop_keeps_flushes_apart_unless_something_cannot_wait() {
-        let (now, wait_min) = (Instant::now(), Duration::from_millis(2));
-        let full = Demand { writes: 100, wait_min, ..PATIENT };
-        let due = [PATIENT, Demand::AT_ONCE].map(|it| Schedule::new(now).due_at(full.and(it)));
-        assert_eq!(due, [now + wait_min, now]);
+    fn flushes_that_queue_on_the_disks_core_keep_apart_unless_something_cannot_wait() {
+        let (now, ms) = (Instant::now(), Duration::from_millis(1));
+        let crowded = Demand { writes: 100, wait_queued: 5 * ms, ..Demand::AT_ONCE };
+        let gaps = [Some(ms / 4), Some(3 * ms), None].map(|took| {
+            let mut schedule = Schedule::new(now);
+            schedule.handle_queue(Some(ms));
+            (0..500).for_each(|_| schedule.handle_queue(took));
+            assert_eq!(schedule.due_at(crowded.and(Demand::AT_ONCE)), now);
+            ((schedule.due_at(crowded) - now).as_micros() + 50) / 100
+        });
+        assert_eq!(gaps, [10, 50, 0]);
     }
 
     #[test]
@@ -148,7 +165,10 @@ mod tests {
             let mut schedule = Schedule::new(now);
             (0..500).for_each(|_| schedule.handle_flush(now, Duration::from_micros(us), 100));
             assert_eq!(schedule.due_at(Demand::AT_ONCE), now);
-            ((schedule.due_at(Demand { writes: 100, ..PATIENT }) - now).as_micros() + 5) / 10
+            ((schedule.due_at(Demand { writes: 100, wait_max: WAIT_MAX, ..Demand::AT_ONCE }) - now)
+                .as_micros()
+                + 5)
+                / 10
         });
         assert_eq!(gaps, [20, 60, 90, 200]);
     }

@@ -208,10 +208,11 @@ impl Env {
             function @ (6 | 16) if self.chance(0.05) => [function | 0x80, 2].into(),
             6 | 16 => request[..request.len().min(5)].into(),
             // A reply that is lost or has no id is known by its size, which must therefore be true.
-            function @ (3 | 4) if self.settings.lacks_ids || self.settings.repairs => {
+            function @ 1..=4 if self.settings.lacks_ids || self.settings.repairs => {
                 let serial = self.history.deliveries.len().to_le_bytes();
-                let data = serial.into_iter().cycle().take(2 * usize::from(request[4]));
-                [function, 2 * request[4]].into_iter().chain(data).collect()
+                let len = if function < 3 { request[4].div_ceil(8) } else { 2 * request[4] };
+                let data = serial.into_iter().cycle().take(len.into());
+                [function, len].into_iter().chain(data).collect()
             }
             function => {
                 let serial = self.history.deliveries.len().to_be_bytes();

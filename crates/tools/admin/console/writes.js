@@ -74,7 +74,7 @@ function proof({ signed, hash }) {
  * @param {Write} write
  */
 function verdict({ outcome, answer, exception, rejected, odd_answer, late_us, maybe_late_us }) {
-  if (late_us !== undefined) return badge("critical", "forwarded late");
+  if (late_us !== undefined) return badge("critical", "acknowledged late");
   if (outcome === "in_doubt") return badge("critical", "in doubt");
   if (outcome === "dropped") return badge("warning", "dropped");
   if (outcome === "pending") return badge("plain", "pending");

@@ -26,6 +26,9 @@ impl Machine {
             }
         }
         let Sheet { header, rows, .. } = Sheet::read(csv, &["host"], alias)?.whole()?;
+        if rows.is_empty() {
+            return Err(header.error("there is no machine under this header".into()));
+        }
         let column = |title: &String| Some(alias(&title_words(title)).to_owned());
         let columns: Vec<_> = header.fields.iter().map(column).collect();
         let machine = |entry: Entry<'_>| {

@@ -34,13 +34,6 @@ impl Plant {
         Ok(self)
     }
 
-    /// Adds the [cells that have left the file](Roster::removed_cells), by the same roster.
-    pub fn with_removed_cells(mut self) -> Result<Self, RosterError> {
-        let removed = Roster::load(&self.keys)?.unwrap_or_default().removed_cells(&self);
-        self.cells.extend(removed);
-        Ok(self)
-    }
-
     /// Checks that the cells can share their nodes, now that some aren't where the file has them.
     /// Given a `node`, only its cells count, since its roster may be old for others.
     pub fn check_placement(&self, node: Option<&str>) -> Result<(), RosterError> {

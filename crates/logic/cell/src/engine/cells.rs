@@ -74,6 +74,10 @@ impl Cells {
         self.slot_mut(cell).map(|slot| &mut slot.replica)
     }
 
+    pub(super) fn numbers(&self) -> impl Iterator<Item = CellNumber> + use<> {
+        (0..self.slots.len() as u32).map(CellNumber)
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = &Replica> {
         self.slots.iter().flatten().map(|slot| &slot.replica)
     }
@@ -123,7 +127,7 @@ impl Cells {
         host: &mut Host,
         mut act: impl FnMut(&mut Replica, &mut Host),
     ) {
-        for cell in (0..self.slots.len() as u32).map(CellNumber) {
+        for cell in self.numbers() {
             self.visit(host, cell, |replica, host| {
                 replica.disturb(host);
                 act(replica, host);

@@ -4,13 +4,13 @@ mod addresses;
 mod administration;
 mod cells;
 mod devices;
+pub(crate) mod leaving;
 mod membership;
 mod notes;
 mod operator;
 mod passages;
 mod peers;
 mod stations;
-mod timetable;
 mod upgrades;
 
 use std::collections::BTreeMap;
@@ -25,6 +25,7 @@ use qgate_consensus::{
 use qgate_types::TIMEOUT_MIN;
 
 use self::cells::Cells;
+use self::leaving::Turns;
 use crate::config::{CellConfig, ControllerConfig};
 use crate::host::Host;
 use crate::replica::Replica;
@@ -42,6 +43,8 @@ pub struct Engine<J> {
     first_sequence: u64,
     /// The last words on the cells that have been removed, and not added again.
     partings: BTreeMap<CellId, Parting>,
+    /// While it's leaving, the cells that it has yet to hand over.
+    turns: Option<Turns>,
     host: Host<J>,
 }
 
@@ -57,6 +60,7 @@ impl<J: Journal> Engine<J> {
             fitness: Fitness::Fit,
             first_sequence: 1,
             partings: BTreeMap::new(),
+            turns: None,
             host: Host::new(qgate_consensus::Host::new(now, identity, timing, journal)),
         }
     }
@@ -177,6 +181,7 @@ impl<J: Journal> Engine<J> {
         self.ticked_at = now;
         self.host.base.disk.watch(now, &timing, pause);
         self.judge_peers(now, pause);
+        self.take_turns();
         let fitness = self.host.fitness();
         if std::mem::replace(&mut self.fitness, fitness) != fitness {
             self.review_all();

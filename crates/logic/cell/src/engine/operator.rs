@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qgate_chain::{Summary, WallTime, WriteRef};
-use qgate_consensus::{CellId, CellKey, DeclareError, Journal, Link, Now};
+use qgate_consensus::{CellId, CellKey, DeclareError, Journal, Now};
 
 use super::Engine;
 use crate::replica::Replica;
@@ -69,30 +69,9 @@ impl<J: Journal> Engine<J> {
         self.cells.iter().filter_map(Replica::release_heard).collect()
     }
 
-    /// Starts handing over every cell that this node leads, in order to shut down.
-    pub fn begin_leaving(&mut self, now: Now) {
-        self.set_time(now);
-        self.host.is_leaving = true;
-        self.review_all();
-    }
-
     /// Whether it guards any cell.
     pub fn has_cells(&self) -> bool {
         self.cells.iter().next().is_some()
-    }
-
-    /// Whether stopping now would cost no write, outcome or answer.
-    pub fn is_drained(&self) -> bool {
-        let has_news = |link: &Link| link.liveness.is_alive() && link.is_urgent();
-        !self.host.base.links.iter().any(has_news)
-            && self.host.events.is_empty()
-            && self.cells.iter().all(|replica| replica.is_drained(&self.host))
-    }
-
-    /// Has a last packet go to each peer, with the reports of replies that would wait for a beat.
-    /// The peers would otherwise take a repeat of those commands for a resend.
-    pub fn hurry_last_packets(&mut self) {
-        self.host.base.links.iter_mut().for_each(Link::hurry);
     }
 
     /// Lets two nodes declare the third lost by themselves once they have waited this long for it,

@@ -67,11 +67,12 @@ impl Probation {
         TERMS.into_iter().find(is_served).map_or(Trust::Nothing, |(trust, _)| trust)
     }
 
-    /// The same for a cell's home, which needs only the shortest if it has started with this node.
-    pub(crate) fn trust_at_home(&self, now: Instant) -> Trust {
+    /// The same for a cell's home, which needs only the shortest if it has started with this node,
+    /// or if it has not failed and `is_missed` by a node that is full.
+    pub(crate) fn trust_at_home(&self, now: Instant, is_missed: bool) -> Trust {
         let has_started_along = self.sound_since.is_some_and(|it| it < self.start_ends_at);
         match self.trust(now) {
-            Trust::Lead if has_started_along => Trust::Addresses,
+            Trust::Lead if has_started_along || is_missed && self.failures == 0 => Trust::Addresses,
             trust => trust,
         }
     }

@@ -15,7 +15,7 @@ use crate::wire::Message;
 
 impl Replica {
     pub(super) fn place(&mut self, host: &mut Host) {
-        let (now, is_leaving) = (host.instant(), host.is_leaving || self.consensus.is_leaving());
+        let (now, is_leaving) = (host.instant(), self.consensus.is_yielding(host));
         self.leaving_since = is_leaving.then(|| self.leaving_since.unwrap_or(now));
         // The handover or the exit would cut off a write that ended later.
         if let Some(since) = self.leaving_since
@@ -95,13 +95,14 @@ impl Replica {
 
     fn situation(&self, host: &Host) -> Situation {
         let (now, Self { consensus, gate, .. }) = (host.instant(), self);
+        let is_full = |at: Option<Instant>| at.is_some_and(|at| now < at + FULL_FOR);
         let node = |index: NodeIndex, health: Health, full_at: Option<Instant>| Node {
             health,
             trust: match health.rank {
-                0 => self.probations[index].trust_at_home(now),
+                0 => self.probations[index].trust_at_home(now, is_full(host.full_at)),
                 _ => self.probations[index].trust(now),
             },
-            is_full: full_at.is_some_and(|at| now < at + FULL_FOR),
+            is_full: is_full(full_at),
         };
         let follower = |peer| {
             let link = host.link(consensus.peer_id(peer));

@@ -63,22 +63,34 @@ impl Replica {
         if self.consensus.log().len() == 0 && !self.gate.controllers().has_listed() {
             return self.gate.ingress.has_only_notes(host);
         }
-        let mut peers = self.consensus.present(host).map(|(_, status)| status.health.fitness);
-        // Without both peers the cell stops with this node, so there is no one to hand over to.
-        let has_successor = peers.clone().count() == 2 && peers.any(|it| it != Fitness::Leaving);
         let is_needed = match self.gate.route() {
             Route::Leader { peer: Some(_), .. } => {
                 self.gate.has_untold_statements() || self.gate.awaits_receipt(host)
             }
             // A wait ends within a deadline, and the next leader may lack an outcome.
             Route::Leader { peer: None, .. } | Route::Waiting { .. } => {
-                has_successor || self.gate.has_untold_statements() || self.gate.awaits_receipt(host)
+                self.has_successor(host)
+                    || self.gate.has_untold_statements()
+                    || self.gate.awaits_receipt(host)
             }
             Route::Direct => false,
         };
         !is_needed
             && self.gate.is_drained(host, &self.consensus)
             && !self.gate.addresses.has_address_to_hand_over(host, &self.consensus)
+    }
+
+    /// Whether it has the lead or an address, and a peer could take that.
+    pub(crate) fn has_work_to_give(&self, host: &Host) -> bool {
+        self.consensus.is_leader() && self.has_successor(host)
+            || self.gate.addresses.has_address_to_hand_over(host, &self.consensus)
+    }
+
+    /// Without both peers the cell stops with this node, so there is no one to hand over to.
+    fn has_successor(&self, host: &Host) -> bool {
+        let mut peers =
+            self.consensus.lately_present(host).map(|(_, status)| status.health.fitness);
+        peers.clone().count() == 2 && peers.any(|it| it != Fitness::Leaving)
     }
 
     /// Whether a write has waited far too long to commit, as when two disks have stalled.

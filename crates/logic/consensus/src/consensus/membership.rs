@@ -34,7 +34,17 @@ impl Consensus {
 
     /// Has the lead move elsewhere, since this node is about to stop guarding the cell.
     pub fn begin_leaving(&mut self) {
-        self.is_leaving = true;
+        (self.is_leaving, self.is_yielding) = (true, true);
+    }
+
+    /// The same, since this node is stopping. It goes on taking the cell's requests.
+    pub fn begin_yielding(&mut self) {
+        self.is_yielding = true;
+    }
+
+    /// Whether this node is giving away its work in this cell, for either reason.
+    pub fn is_yielding(&self, host: &Host) -> bool {
+        self.is_yielding || host.is_leaving
     }
 
     /// Whether [`Self::begin_leaving`] has been called.
@@ -44,7 +54,7 @@ impl Consensus {
 
     /// How fit this node is to lead this cell.
     pub fn fitness(&self, host: &Host) -> Fitness {
-        host.fitness().min(if self.is_leaving { Fitness::Leaving } else { Fitness::Fit })
+        host.fitness().min(if self.is_yielding { Fitness::Leaving } else { Fitness::Fit })
     }
 
     /// Appends the record that puts `new` in the position of `old`, as the leader.

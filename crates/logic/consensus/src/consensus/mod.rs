@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use qgate_chain::level::Levels;
 use qgate_chain::{Members, Summary, Topic};
-use qgate_types::{CellKey, Instant, PEERS, PeerId, PeerIndex, third};
+use qgate_types::{CellKey, Instant, PATIENCE, PEERS, PeerId, PeerIndex, third};
 
 pub use self::entries::Entry;
 pub use self::log::Log;
@@ -77,6 +77,8 @@ pub struct Consensus {
     past: Option<Past>,
     /// This node is about to stop guarding this one cell.
     is_leaving: bool,
+    /// It's giving away its work in this cell, for that reason or since it's stopping.
+    is_yielding: bool,
     inheritance: Option<Inheritance>,
     emptied: Option<Emptied>,
     restart: Restart,
@@ -171,6 +173,7 @@ impl Consensus {
             era_heard: restored.noted_era,
             past: None,
             is_leaving: false,
+            is_yielding: false,
             inheritance: None,
             emptied: None,
             restart: Restart::recall(&restored.kept),
@@ -372,6 +375,18 @@ impl Consensus {
     ) -> impl Iterator<Item = (PeerIndex, &'a Status)> + Clone {
         let alive = PEERS.into_iter().filter(|&peer| self.is_alive(host, peer));
         alive.filter_map(|peer| Some((peer, self.member(peer)?)))
+    }
+
+    /// The same, with those that have been silent only for a moment.
+    pub fn lately_present<'a>(
+        &'a self,
+        host: &'a Host,
+    ) -> impl Iterator<Item = (PeerIndex, &'a Status)> + Clone {
+        let is_about = |&peer: &PeerIndex| {
+            let since = host.link(self.peer_id(peer)).liveness.absent_since();
+            since.is_none_or(|it| it != Instant::default() && host.instant() < it + PATIENCE)
+        };
+        PEERS.into_iter().filter(is_about).filter_map(|peer| Some((peer, self.member(peer)?)))
     }
 
     fn lead(&self) -> Option<&Lead> {

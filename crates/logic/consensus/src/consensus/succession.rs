@@ -133,8 +133,12 @@ impl Consensus {
         let sole_witness = match (step, own.sole_witness) {
             (Recovery::Flushing, _) => return,
             (_, Some(chosen)) if vouches(&chosen) => return,
-            // A spare may never reach the end that the lost source named.
-            (Recovery::Copying { spare, .. }, None) if spare != Spare::InUse => return,
+            // Only the first source is sure to reach the end that it named.
+            (Recovery::Copying { source, spare, .. }, None)
+                if spare != Spare::InUse && self.is_alive(host, source) =>
+            {
+                return;
+            }
             _ => PEERS.into_iter().find(vouches).filter(|_| is_due),
         };
         if sole_witness != own.sole_witness {

@@ -12,6 +12,8 @@ pub struct Liveness {
     heard_at: Instant,
     /// The longest gap between its latest packets, up to a beat.
     spacing: Duration,
+    /// When it was heard again after its last long silence.
+    resumed_at: Option<Instant>,
     hears: bool,
     hears_us: bool,
     alive_since: Option<Instant>,
@@ -69,6 +71,12 @@ impl Liveness {
         self.alive_for(now) >= if self.is_flapping { FLAPPING_PROBATION } else { PATIENCE }
     }
 
+    /// Whether the peer has been heard for a while without a long silence, even one that was allowed.
+    pub fn is_unbroken(&self, now: Instant, timing: &Timing) -> bool {
+        now < self.heard_at + timing.suspicion()
+            && self.resumed_at.is_none_or(|at| now >= at + PATIENCE)
+    }
+
     pub fn heard(&mut self, now: Instant, timing: &Timing, hears_us: bool) {
         let silence = now.since(self.heard_at);
         if (timing.suspicion()..timing.deadline).contains(&silence) {
@@ -78,6 +86,9 @@ impl Liveness {
             }
         } else if now >= self.allowed_until {
             self.allowance = Duration::ZERO;
+        }
+        if silence >= timing.suspicion() && self.heard_at != Instant::default() {
+            self.resumed_at = Some(now);
         }
         self.spacing = (self.spacing * 15 / 16).max(silence).min(timing.beat());
         self.heard_at = now;

@@ -41,6 +41,11 @@ impl Device {
             DropReason::Late
         } else if queued.leased_until(quorum) < queued.deadline {
             DropReason::NoQuorum
+        } else if clock.awake.since(entry.awake_at_commit) + timing.send_time()
+            < timing.fair_chance()
+        {
+            // The disks or a pause have taken the rest.
+            DropReason::Late
         } else {
             worked = self.work.read(clock) - entry.worked;
             self.queue.count_expired_write(now, queued.unit);

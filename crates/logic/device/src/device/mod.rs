@@ -146,19 +146,9 @@ impl Device {
         read: (u8, &[u8]),
         asker: Asker,
     ) -> Option<Asker> {
-        self.push_poll_until(clock, node.polls_leave_at(clock.now), read, asker)
-    }
-
-    /// The same, for a poll that may gather company `until` then.
-    pub fn push_poll_until(
-        &mut self,
-        clock: Clock,
-        until: Instant,
-        read: (u8, &[u8]),
-        asker: Asker,
-    ) -> Option<Asker> {
         let expires = clock.now + self.config.timeout;
         let refused = self.queue.push_poll(read, asker, expires, self.work.read(clock));
+        let until = node.polls_leave_at(clock.now);
         self.queue.gather_polls(clock.now, until, self.config.max_in_flight);
         refused
     }
@@ -169,7 +159,7 @@ impl Device {
         let is_first =
             |_: &mut _| self.queue.first_write().is_some_and(|it| it.write.index == index);
         self.work.withheld_since.take_if(is_first);
-        self.queue.handle_committed(index, self.work.read(clock));
+        self.queue.handle_committed(index, clock.awake, self.work.read(clock));
     }
 
     /// Gives back the room that a flood took.

@@ -218,7 +218,10 @@ impl Readers {
         let others = (1..).zip(&self.others[..self.open]).filter(|it| !it.1.was_turned_away());
         let others = others.map(|(place, it)| it.wake_at(now, profile, serve(place)));
         let coming = own.into_iter().chain(others).filter(|&at| at > now);
-        coming.fold(self.channel.wake_at(now, profile, serve(0)), Instant::min)
+        let first = self.channel.wake_at(now, profile, serve(0));
+        // The first may have closed while the others finish their polls, and then isn't dialled.
+        let rests = self.state == State::Serving && self.channel.connection.is_none();
+        coming.fold(if rests && first <= now { Instant::NEVER } else { first }, Instant::min)
     }
 
     fn is_worth_opening(&self, step: &Step<'_>) -> bool {

@@ -96,8 +96,8 @@ impl Connections {
             && self.reached == Some((true, profile.health.connects))
             && profile.is_plain(now)
             && self.writes.is_plain(self.mode)
-            && step.sockets.is_current(SocketId::WRITES)
             && self.writes.connection.as_ref().is_some_and(|it| it.is_plain(now, profile))
+            && step.sockets.is_current(SocketId::WRITES)
             && self.readers.is_at_rest(step)
     }
 

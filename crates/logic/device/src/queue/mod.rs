@@ -46,6 +46,8 @@ pub struct Queue {
     has_onlooker: bool,
     /// Until then the polls wait for others to share their packet.
     polls_gather_until: Instant,
+    /// Until then a poll on the connection for writes would be answered no sooner for leaving.
+    pub(crate) polls_wait_until: Option<Instant>,
     /// When something that waits for no event will be ready, if that is still to come.
     pub(crate) due_at: Instant,
     /// How many polls have come, and the round of the latest that was sent.
@@ -54,9 +56,9 @@ pub struct Queue {
     write_streak: u32,
     /// The station whose write has just been answered, and until when polls wait for its next.
     download: Option<(StationKey, Instant)>,
-    /// How many writes have ever run out of time behind other requests, and the unit of the last.
+    /// How many writes have ever run out of time behind other requests, and the unit and time of the last.
     pub(crate) expired_writes: u64,
-    pub(crate) expired_unit: Option<u8>,
+    pub(crate) last_expired: Option<(u8, Instant)>,
     /// Until then the controller counts as too busy for all its writes.
     busy_until: Instant,
     /// From then on, nothing shows that the request in flight is with the controller.
@@ -223,7 +225,7 @@ impl Queue {
             Accepts::Polls(_) | Accepts::Readers(_) => false,
             _ if self.is_amid_download(at.now, is_write_free) => true,
             _ if is_write_free => self.write_streak < WRITE_STREAK_MAX,
-            _ => self.saves_turn_for_write(at),
+            _ => self.is_early_in_scan(at.now) || self.saves_turn_for_write(at),
         };
         let place = match writes_have_the_turn {
             true if is_write_free && accepts.writes() => self.gathered_before_write(at.now)?,
@@ -249,6 +251,12 @@ impl Queue {
         self.polls[0].asker.station != station
             && !self.has_expired_poll(now + 2 * self.answer_time.unwrap_or_default())
             && (has_come || !self.has_come(now, until))
+    }
+
+    /// Whether polls leave the connection free for a write that may yet come. None expires for that.
+    fn is_early_in_scan(&mut self, now: Instant) -> bool {
+        self.polls_wait_until
+            .is_some_and(|at| !self.has_expired_poll(at) && !self.has_come(now, at))
     }
 
     /// Whether a write is about to commit that couldn't wait out a poll on its connection. One that

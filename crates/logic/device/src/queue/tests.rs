@@ -64,6 +64,7 @@ impl Rig {
             connection: station.into(),
             route: 1,
             outlasts_route: false,
+            is_awaited: false,
         };
         let expires = self.poll_timeout.map_or(Instant::NEVER, |it| self.now + it);
         self.queue.poll_count = self.requests - 1;

@@ -60,6 +60,8 @@ pub(crate) struct WriteEntry {
     state: WriteState,
     /// What the work clock read once only the device kept it waiting.
     pub(crate) worked: Duration,
+    /// When it was committed, on the clock that stands still while this process is paused.
+    pub(crate) awake_at_commit: Instant,
     pub(super) has_station_left: bool,
     pub(crate) start: Option<Box<Start>>,
 }
@@ -207,15 +209,22 @@ impl Queue {
         };
         self.writes.insert(
             self.writes.len(),
-            WriteEntry { write, state, worked, has_station_left: false, start: None },
+            WriteEntry {
+                write,
+                state,
+                worked,
+                awake_at_commit: Instant(0),
+                has_station_left: false,
+                start: None,
+            },
         );
         Ok(())
     }
 
     /// Notes that the write at `index` is committed, now that the work clock reads `worked`.
-    pub(crate) fn handle_committed(&mut self, index: u64, worked: Duration) {
+    pub(crate) fn handle_committed(&mut self, index: u64, awake: Instant, worked: Duration) {
         if let Some(entry) = self.waiting_write(index) {
-            entry.worked = worked;
+            (entry.awake_at_commit, entry.worked) = (awake, worked);
         }
         self.wake();
     }
@@ -231,7 +240,7 @@ impl Queue {
     /// Counts a write that ran out of time for no reason but the requests before it.
     pub(crate) fn count_expired_write(&mut self, now: Instant, unit: u8) {
         self.expired_writes += 1;
-        (self.busy_until, self.expired_unit) = (now + RETRY_GAP, Some(unit));
+        (self.busy_until, self.last_expired) = (now + RETRY_GAP, Some((unit, now)));
     }
 
     /// What keeps the first write waiting.

@@ -3,12 +3,15 @@
 //! A station sees nothing that the peers haven't been sent: no reply, and no acknowledgement. So each turn
 //! posts its notes, sends the peers' packets, and only then lets those go. Nothing waits for a peer, and
 //! nothing here is needed for a right answer. An heir whose notes lack something finds that out, and resets.
+//!
+//! Keeping costs time, and a withheld acknowledgement costs the writes that wait for it. So a full loop gives
+//! way: its connections become ordinary ones until it has long had time to spare.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Engine, Instant, Journal, PeerId, Sessions};
-use qgate_station::{Session, Socket};
+use qgate_station::Socket;
 use qgate_types::{MEMORY, RETRY_GAP};
 
 use super::endpoint::{Endpoint, Flow};
@@ -21,6 +24,8 @@ const BEGINNINGS_MAX: usize = 8;
 const RENEWAL_GAP: Duration = MEMORY;
 /// An heir gets a request that is unnoted only when its station repeats it, some 200 ms later.
 const NOTE_WAIT: Duration = Duration::from_micros(2500);
+/// A loop that has been full keeps no connection for so long, since each new try may cost writes.
+const REST_TIME: Duration = RETRY_GAP.saturating_mul(10);
 /// How often a reset that waits is looked at.
 const LOOK_GAP: Duration = Duration::from_millis(5);
 
@@ -40,6 +45,10 @@ pub(super) struct Keeping {
     /// The inherited ones whose former holders may draw their packets, and the earliest end of that.
     pub(super) contested: BTreeMap<u64, (PeerId, Instant)>,
     has_posted: bool,
+    /// No notes leave before this, so that a busy loop's replies share their packets.
+    post_at: Instant,
+    /// No connection is kept before this.
+    rests_until: Instant,
 }
 
 /// A connection whose station sees only what has been noted.
@@ -49,6 +58,8 @@ pub(super) struct Guard {
     read_end: u32,
     renew_at: Option<Instant>,
     is_listed: bool,
+    /// Its station will discard this node's segments once it has had an heir's.
+    has_timestamps: bool,
     /// When the requests that it has read must be noted, unless a reply takes them along.
     note_by: Option<Instant>,
 }
@@ -64,12 +75,12 @@ impl Keeping {
 impl<N: Network> Stations<N> {
     /// When there is next something to do for a kept connection.
     pub(crate) fn keeping_due_at(&self) -> Instant {
-        let Keeping { to_begin, to_note, waiting, to_reset, unsettled, .. } = &self.keeping;
-        if !(to_begin.is_empty() && to_note.is_empty()) {
-            return self.now;
-        }
+        let Keeping { to_begin, to_note, waiting, to_reset, unsettled, post_at, .. } =
+            &self.keeping;
+        let has_news = !(to_begin.is_empty() && to_note.is_empty());
+        let note_at = has_news.then_some(self.now).or(waiting.front().map(|it| it.0));
         let reset_at = (!to_reset.is_empty()).then_some(self.now + LOOK_GAP);
-        let others = reset_at.into_iter().chain(waiting.front().map(|it| it.0));
+        let others = reset_at.into_iter().chain(note_at.map(|it| it.max(*post_at)));
         unsettled.iter().map(|it| it.look_at).chain(others).min().unwrap_or(Instant::NEVER)
     }
 
@@ -95,7 +106,7 @@ impl<N: Network> Stations<N> {
             it.renew_at
                 .is_none_or(|at| self.now >= at + RENEWAL_GAP * u32::from(!session.is_quiet()))
         };
-        if !self.is_to_be_kept(it, session) {
+        if !self.is_to_be_kept(engine, it) {
             self.stop_keeping(engine, slot);
         } else if it.guard.as_ref().is_none_or(is_due) {
             self.keeping.to_begin.push(it.id);
@@ -127,15 +138,27 @@ impl<N: Network> Stations<N> {
     }
 
     /// Frames the replies of the guarded connections, and posts all that is new of them. The replies that
-    /// come after a turn's packets wait for the next turn's, unless those had no notes.
-    pub(crate) fn post_notes(&mut self, engine: &mut Engine<impl Journal>, follows_packets: bool) {
+    /// come after a turn's packets wait for the next turn's, unless those had no notes. No further ones
+    /// are posted for this `gap`.
+    pub(crate) fn post_notes(
+        &mut self,
+        engine: &mut Engine<impl Journal>,
+        gap: Duration,
+        follows_packets: bool,
+    ) {
         if std::mem::take(&mut self.keeping.has_posted) && follows_packets {
             return;
-        } else if self.keeping.count == 0 && self.keeping.to_begin.is_empty() {
+        } else if self.is_pressed() {
+            self.give_way(engine);
+        }
+        if self.keeping.count == 0 && self.keeping.to_begin.is_empty() {
             self.keeping.waiting.clear();
             return self.keeping.to_note.clear();
         }
         self.network.beat(engine.incarnation());
+        if self.now < self.keeping.post_at {
+            return;
+        }
         for _ in 0..BEGINNINGS_MAX {
             let Some(id) = self.keeping.to_begin.pop() else { break };
             self.slot_of(id).into_iter().for_each(|slot| self.begin_keeping(engine, slot));
@@ -146,21 +169,33 @@ impl<N: Network> Stations<N> {
         self.end_waits();
         while let Some(id) = self.keeping.to_note.pop() {
             let Some(slot) = self.slot_of(id) else { continue };
-            let Endpoint { guard: Some(guard), socket, .. } = &mut self.endpoints[slot] else {
+            if !engine.may_have_heir(id) {
+                self.stop_keeping(engine, slot);
+            }
+            let Endpoint { guard: Some(guard), socket, port, .. } = &mut self.endpoints[slot]
+            else {
                 continue;
             };
+            let (session, controller) =
+                (&engine.peek_sessions()[id], self.ports[*port].plan.controller);
+            // A new reply from here could mix with an heir's.
+            let must_wait = !guard.has_timestamps
+                && session.must_send()
+                && !engine.knows_holders(self.now, controller);
+            guard.note_by.take_if(|at| must_wait && self.now >= *at);
             // A reply mostly follows well before the kernel would acknowledge its request.
-            let session = &engine.peek_sessions()[id];
-            if !session.must_send()
-                && session.awaits_only_replies()
-                && guard.note_by.is_none_or(|at| self.now < at)
+            if must_wait
+                || gap.is_zero()
+                    && !session.must_send()
+                    && session.awaits_only_replies()
+                    && guard.note_by.is_none_or(|at| self.now < at)
             {
                 let due_at = self.now + NOTE_WAIT.min(session.timing().wire_margin() / 2);
                 self.keeping.waiting.extend(guard.note_by.is_none().then_some((due_at, id)));
                 (guard.note_by, guard.is_listed) = (guard.note_by.or(Some(due_at)), false);
                 continue;
             }
-            self.keeping.has_posted = true;
+            (self.keeping.has_posted, self.keeping.post_at) = (true, self.now + gap);
             let read = engine.note(self.now, id, socket);
             (guard.read_end, guard.is_listed) = (guard.read_end.wrapping_add(read as u32), false);
             guard.note_by = None;
@@ -186,7 +221,7 @@ impl<N: Network> Stations<N> {
             let session = &mut sessions[id];
             let acknowledges = session.unsent_bytes() == 0;
             if let Some(since) = self.network.allow(socket, guard.read_end, acknowledges) {
-                self.mind_withheld(session, id, since);
+                session.handle_withheld(self.network.instant(), since);
             }
         }
     }
@@ -201,7 +236,9 @@ impl<N: Network> Stations<N> {
         engine.end_notes(id);
         let session = &mut engine.sessions()[id];
         session.end_notes(self.network.instant());
-        since.into_iter().for_each(|since| self.mind_withheld(session, id, since));
+        since.into_iter().for_each(|since| session.handle_withheld(self.network.instant(), since));
+        // Its replies may have been waiting for a note.
+        self.schedule_write(engine.sessions(), slot);
     }
 
     /// Closes a guarded connection unseen, since it may live on at an heir.
@@ -247,6 +284,22 @@ impl<N: Network> Stations<N> {
         }
     }
 
+    /// Makes the connections ordinary ones, apart from those that must stay unseen.
+    fn give_way(&mut self, engine: &mut Engine<impl Journal>) {
+        let rested_until = std::mem::replace(&mut self.keeping.rests_until, self.now + REST_TIME);
+        if self.now < rested_until || self.keeping.count == 0 {
+            return;
+        }
+        tracing::warn!(
+            connections = self.keeping.count,
+            "too busy to keep connections; a failure of this node would reset them"
+        );
+        let guarded = self.endpoints.iter().filter(|(_, it)| it.guard.is_some());
+        for slot in Vec::from_iter(guarded.map(|(slot, _)| slot)) {
+            self.review_keeping(engine, slot);
+        }
+    }
+
     /// Lists those that have waited long enough, and forgets the first that have been noted.
     fn end_waits(&mut self) {
         while let Some(&(due_at, id)) = self.keeping.waiting.front() {
@@ -262,12 +315,18 @@ impl<N: Network> Stations<N> {
         }
     }
 
-    fn is_to_be_kept(&self, it: &Endpoint<N>, session: &Session) -> bool {
-        // One whose reset waits must stay unseen.
+    fn is_to_be_kept(&self, engine: &Engine<impl Journal>, it: &Endpoint<N>) -> bool {
+        // One whose reset waits must stay unseen, and so must one that may have gone to an heir.
+        let may_have_gone = || {
+            it.guard.is_some()
+                && !engine.knows_holders(self.now, self.ports[it.port].plan.controller)
+        };
         it.guard.is_some() && (it.flow == Flow::Shut || it.identity.is_none())
             || it.identity.as_ref().is_some_and(|it| it.is_kept)
                 && it.flow == Flow::Open
-                && session.can_be_noted()
+                && engine.peek_sessions()[it.id].can_be_noted()
+                && engine.may_have_heir(it.id)
+                && (self.now >= self.keeping.rests_until || may_have_gone())
                 && !self.handovers.steps.contains_key(&it.port)
     }
 
@@ -275,8 +334,7 @@ impl<N: Network> Stations<N> {
         let it = &self.endpoints[slot];
         let (id, port) = (it.id, &self.ports[it.port]);
         let epoch = it.guard.as_ref().map(|it| it.epoch).or(port.epoch);
-        let is_wanted = self.is_to_be_kept(it, &engine.peek_sessions()[id])
-            && engine.takes_notes(port.plan.controller);
+        let is_wanted = self.is_to_be_kept(engine, it) && engine.takes_notes(port.plan.controller);
         let (Some(epoch), it) = (epoch.filter(|_| is_wanted), &mut self.endpoints[slot]) else {
             return;
         };
@@ -288,23 +346,13 @@ impl<N: Network> Stations<N> {
         let at = it.socket.instant();
         let Ok(state) = self.network.guard(&mut it.socket) else { return };
         let (read_end, renew_at) = (state.sequences[0], Some(at + RENEWAL_GAP));
-        let former =
-            it.guard.replace(Guard { epoch, read_end, renew_at, is_listed: false, note_by: None });
+        let (is_listed, has_timestamps, note_by) = (false, state.timestamp.is_some(), None);
+        let guard = Guard { epoch, read_end, renew_at, is_listed, has_timestamps, note_by };
+        let former = it.guard.replace(guard);
         self.keeping.count += usize::from(former.is_none());
         let note = engine.sessions()[id].begin_notes(at, state);
         engine.begin_notes(id, epoch, note);
         self.keeping.to_allow.push(id);
         self.list_for_note(slot);
-    }
-
-    /// A station's TCP keeps requests back until it has an acknowledgement, and they then look fresh. The
-    /// deadline has a margin for the wire, and any longer wait must count.
-    #[cold]
-    fn mind_withheld(&mut self, session: &mut Session, id: u64, since: Instant) {
-        let now = self.network.instant();
-        if now.since(since) > session.timing().wire_margin() {
-            session.freshness.doubt_since(now, since);
-            self.keeping.unsettle(id, now);
-        }
     }
 }

@@ -31,39 +31,7 @@ impl<N: Network> Stations<N> {
         self.learn_from_writes(sessions);
         let Some(id) = sessions.next_to_send() else { return Progress::Done };
         let slot = Sessions::slot_in(id);
-        let Endpoint { is_timed, guard, .. } = &self.endpoints[slot];
-        if !is_timed || guard.is_some() {
-            self.send(engine, slot);
-        }
-        Progress::more_if(engine.sessions().has_to_send())
-    }
-
-    /// Sends the replies that have waited for the timetable. They acknowledge the requests that are
-    /// read next, for which Linux would otherwise send a packet of its own.
-    pub(super) fn send_timed(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
-        let Endpoint { id, ref mut is_timed, ref guard, .. } = self.endpoints[slot];
-        // Those of a guarded connection leave behind their notes.
-        if std::mem::take(is_timed) && guard.is_none() {
-            self.learn_from_writes(engine.sessions());
-            let session = &mut engine.sessions()[id];
-            session.send_soon();
-            if session.must_send() {
-                self.send(engine, slot);
-            }
-        }
-    }
-
-    /// Lets no reply wait for the timetable.
-    pub(crate) fn end_timed_waits(&mut self, sessions: &mut Sessions) {
-        for (_, it) in self.endpoints.iter_mut().filter(|(_, it)| it.is_timed) {
-            it.is_timed = false;
-            sessions.queue(it.id);
-        }
-    }
-
-    fn send(&mut self, engine: &mut Engine<impl Journal>, slot: usize) {
-        let (endpoint, sessions) = (&mut self.endpoints[slot], engine.sessions());
-        let (id, session) = (endpoint.id, &mut sessions[endpoint.id]);
+        let (endpoint, session) = (&mut self.endpoints[slot], &mut sessions[id]);
         let result = session.write(&mut endpoint.socket);
         let unsent = session.unsent_bytes();
         self.unsent_bytes += unsent;
@@ -81,6 +49,7 @@ impl<N: Network> Stations<N> {
             self.schedule_read(sessions, slot);
             self.report_verdicts(engine, id);
         }
+        Progress::more_if(engine.sessions().has_to_send())
     }
 
     /// Finds out what has become of the turn's replies, and of the connections that it closed.

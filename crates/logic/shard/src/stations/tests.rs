@@ -151,3 +151,26 @@ fn a_write_that_meets_a_leaving_cell_is_kept_for_the_chain_as_dropped() {
     let dropped = engine.cell_status(cell).unwrap().counters.dropped;
     assert_eq!(dropped[qgate_chain::DropReason::LeaderLost as usize], 1);
 }
+
+/// Bug 2862.
+#[test]
+fn a_draining_connection_gets_its_looks_although_others_are_always_due() {
+    let (mut node, mut engine, address) = listening_node();
+    let stations = Vec::from_iter((0..80).map(|_| std::net::TcpStream::connect(address).unwrap()));
+    while node.endpoints.len() < stations.len() {
+        node.handle_port_event(0, loopback::now());
+        node.accept(&mut engine, 0, loopback::now());
+    }
+    node.endpoints.iter_mut().for_each(|(_, it)| it.is_probed = true);
+    let mut now = loopback::now().instant;
+    engine.sessions()[node.endpoints[0].id].freshness.doubt_since(now, now);
+    let mut looks = 0;
+    for turn in 0..20 {
+        now = now + Duration::from_millis(2);
+        // Its first comes once the loop is behind.
+        (usize::from(turn == 0)..stations.len()).for_each(|slot| node.look_by(now, slot));
+        node.probe_paths(&mut engine, now);
+        looks += u32::from(turn > 0 && node.endpoints[0].look_at > now);
+    }
+    assert!(looks >= 4, "{looks}");
+}

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_modbus::{FRAME_LEN_MAX, Frame, Layouts};
-use qgate_types::{Carrier, Instant, Now};
+use qgate_types::{Carrier, Instant, Now, Timing};
 
 pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
@@ -32,6 +32,8 @@ const PARTIAL_FRAME_TIME_MAX: Duration = Duration::from_secs(2);
 const GLANCE_MAX: Duration = Duration::from_millis(1);
 /// Well over what Linux delays an acknowledgement by on a local network.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(100);
+/// The congestion window of a station on Linux, unless it has lost packets, has room for this many.
+pub(crate) const WINDOW_SEGMENTS_MIN: u32 = 4;
 /// A record states how uncertain its time is from this much on, and always after a move.
 const UNCERTAINTY_MIN: Duration = Duration::from_millis(50);
 
@@ -48,6 +50,8 @@ pub(crate) struct Input {
     empty_at: Now,
     /// All but so many of them arrived after this later time.
     counted: Option<(usize, Now)>,
+    /// What may have come by the end of this may have waited in its station since its start.
+    withheld: Range<Instant>,
     /// The start of a frame, and when it was read.
     partial: Vec<u8>,
     partial_since: Instant,
@@ -118,6 +122,7 @@ impl Input {
             framing: None,
             empty_at,
             counted: None,
+            withheld: Range::default(),
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             kept: None,
@@ -261,7 +266,7 @@ impl Input {
             self.count_rest(now, socket, piece.len);
         }
         if let Some(passage) = &mut self.passage {
-            passage.backdate(piece.as_mut(), is_empty);
+            passage.backdate(piece.as_mut(), is_empty, socket);
         }
         Ok(piece)
     }
@@ -326,7 +331,8 @@ impl Input {
         let start = read.piece.len - read.rest.len();
         read.rest = &read.rest[length..];
         let kept = self.kept.as_deref().filter(|_| start + length <= self.partial.len());
-        let (at, came_at, early_ms) = kept.unwrap_or(&read.piece).date(start..start + length);
+        let (mut at, came_at, early_ms) = kept.unwrap_or(&read.piece).date(start..start + length);
+        at.instant = self.waits_from(at.instant);
         if framing == Framing::Rtu {
             self.padding.handle_request(came_at);
             self.padding.unit = frame.unit;
@@ -341,6 +347,36 @@ impl Input {
             waits_from: came_at,
             is_logged: false,
         }))
+    }
+
+    /// Follows a read of enough requests to fill a congestion window. Linux acknowledges small segments only
+    /// as they are read, so their station may have held its next ones back since the `last_byte`. Those follow
+    /// within a `round_trip`, and must not look new unless they have lost no more than the wire's margin.
+    pub(crate) fn mind_window(
+        &mut self,
+        (now, last_byte): (Instant, Instant),
+        socket: &mut impl Socket,
+        round_trip: Duration,
+        settings: &Settings,
+    ) {
+        if self.state == InputState::Empty
+            && now.since(last_byte) > Timing::new(settings.deadline).wire_margin()
+        {
+            self.withhold(last_byte..socket.instant() + round_trip + GLANCE_MAX);
+        }
+    }
+
+    /// Notes that what comes by the end of this `time` may have waited in its station since its start.
+    pub(crate) fn withhold(&mut self, time: Range<Instant>) {
+        let is_over = self.empty_at.instant >= self.withheld.end;
+        let start = if is_over { time.start } else { time.start.min(self.withheld.start) };
+        self.withheld = start..time.end.max(self.withheld.end);
+    }
+
+    /// Since when bytes may have been waiting that came no earlier than `at`.
+    #[inline]
+    pub(crate) fn waits_from(&self, at: Instant) -> Instant {
+        if at < self.withheld.end { at.min(self.withheld.start) } else { at }
     }
 
     /// Keeps what makes no whole frame, and says when the read's last byte came.

@@ -10,9 +10,9 @@ use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, RETRY_GAP};
 use serde::{Deserialize, Serialize};
 
 use super::padding::SavedPadding;
-use super::{Framing, Input, InputState, Piece, READ_BYTES_MAX};
+use super::{Framing, Input, InputState, Piece, READ_BYTES_MAX, Unsplit};
 use crate::snapshot::Moment;
-use crate::{Position, Received, Socket};
+use crate::{Received, Socket};
 
 /// About what a piece's times take in a snapshot.
 const TIMES_BYTES: usize = 24;
@@ -36,6 +36,8 @@ struct ExpectedBytes {
     /// Where they end, and a time before the first unread one came.
     end: u64,
     unread: Option<Now>,
+    /// A time before any further one can have come, until the station's own have left no gap here.
+    unpassed: Option<Now>,
 }
 
 /// An [`Input`] in a snapshot.
@@ -124,10 +126,16 @@ impl Input {
             let received = Received { len, last_byte: at - last_byte, time };
             (Piece { len, empty_at: now.back_at(at - empty), received, has_moved: true }, bytes)
         };
-        let expected_until = now.instant + STRAGGLING_TIME_MAX;
+        let stragglers = Some(ExpectedBytes {
+            expected_until: now.instant + STRAGGLING_TIME_MAX,
+            read: 0,
+            end: 0,
+            unread: None,
+            unpassed: Some(now.back_at(at)),
+        });
         self.passage = Some(Box::new(CarriedInput {
             held: saved.pieces.into_iter().map(piece).collect(),
-            stragglers: Some(ExpectedBytes { expected_until, read: 0, end: 0, unread: None }),
+            stragglers,
         }));
         (self.framing, self.padding) = (saved.framing, saved.padding.restore(moment));
     }
@@ -155,8 +163,19 @@ impl Input {
         if bytes.start != it.end {
             return Err(io::Error::other("some of its bytes were lost between the nodes"));
         }
-        (it.end, it.unread) = (bytes.end, it.unread.or(Some(at)));
+        // Their station may have repeated them meanwhile.
+        let is_unread = bytes.end > it.read;
+        (it.end, it.unread) = (bytes.end, it.unread.or(is_unread.then_some(at)));
+        it.unpassed = it.unpassed.and(Some(at));
         Ok(true)
+    }
+
+    /// When the bytes of a `read` came, unless the former node has passed them on.
+    pub(crate) fn came_straight(&self, read: &Unsplit<'_>) -> Option<Range<Instant>> {
+        let Piece { empty_at, received, has_moved, .. } = read.piece;
+        let stragglers = self.passage.as_ref().and_then(|it| it.stragglers.as_ref());
+        let is_straight = !has_moved && stragglers.is_none_or(|it| it.read > it.end);
+        is_straight.then_some(empty_at.instant..received.time.instant)
     }
 
     /// Forgets a move that is over. If bytes that the former node acknowledged have still not come,
@@ -169,8 +188,7 @@ impl Input {
                 && it.stragglers.as_ref().is_none_or(is_over)
         });
         if over.and_then(|it| it.stragglers).is_some_and(|it| it.read <= it.end)
-            && let Ok((Position { expected, announced }, _)) = socket.locate()
-            && announced.wrapping_sub(expected).cast_signed() > 0
+            && lacks_bytes(socket)
         {
             self.end();
         }
@@ -211,10 +229,26 @@ impl CarriedInput {
 
     /// Corrects the times of a piece from the socket. Whatever has waited behind stragglers gets
     /// their deadline too, until the socket `is_empty`.
-    pub(super) fn backdate(&mut self, piece: Option<&mut Piece>, is_empty: bool) {
-        let Some(ExpectedBytes { read, end, unread, .. }) = &mut self.stragglers else { return };
+    pub(super) fn backdate(
+        &mut self,
+        piece: Option<&mut Piece>,
+        is_empty: bool,
+        socket: &mut impl Socket,
+    ) {
+        let Some(ExpectedBytes { read, end, unread, unpassed, .. }) = &mut self.stragglers else {
+            return;
+        };
         let are_stragglers = read < end;
         *read += piece.as_ref().map_or(0, |it| it.len as u64);
+        if are_stragglers {
+            // With two segments unacknowledged, a station repeats the second within two round trips.
+            socket.acknowledge();
+        } else if read > end && unpassed.is_some() {
+            // What fills a gap has been sent before, and so may have lain at the former node.
+            let has_had_gap = socket.state().reordered > 0;
+            *unread = unread.or(unpassed.filter(|_| has_had_gap));
+            unpassed.take_if(|_| !has_had_gap || is_empty && !lacks_bytes(socket));
+        }
         if let Some((piece, at)) = piece.zip(*unread) {
             (piece.empty_at, piece.received.last_byte) = (at, at.instant);
             if are_stragglers {
@@ -223,4 +257,8 @@ impl CarriedInput {
         }
         unread.take_if(|_| is_empty && read >= end);
     }
+}
+
+fn lacks_bytes(socket: &mut impl Socket) -> bool {
+    socket.locate().is_ok_and(|(it, _)| it.announced.wrapping_sub(it.expected).cast_signed() > 0)
 }

@@ -5,7 +5,7 @@ use qgate_modbus::rtu::Error::UnknownLength;
 use qgate_station::{BadFraming, OUTSTANDING_MAX, ReadError, Scratch, Settings, Taken};
 use qgate_types::Reply;
 
-use crate::rig::{Rig, SETTINGS, Seen, both_clocks, command, mbap, rtu};
+use crate::rig::{MS, Rig, SETTINGS, Seen, both_clocks, command, mbap, rtu};
 
 const WRITE: [u8; 5] = [6, 0, 117, 0, 1];
 
@@ -268,5 +268,25 @@ fn writes_behind_a_window_that_may_be_closed_keep_the_age_of_the_first() {
             rig.answer(&write);
         }
         rig.pause(10);
+    }
+}
+
+/// Bug 3000. The read's acknowledgement sets free what a full congestion window has held back.
+#[test]
+fn a_write_right_behind_a_late_read_of_many_requests_is_as_old_as_the_last_of_those() {
+    for (requests, lay_ms, gap_ms, age_ms) in
+        [(4, 20, 0, 20), (3, 20, 0, 0), (4, 4, 0, 0), (4, 20, 1, 0)]
+    {
+        let mut rig = Rig::new(SETTINGS);
+        for id in 1..=requests {
+            rig.pause(1);
+            rig.send(&command(id, 0));
+        }
+        rig.pause(lay_ms);
+        assert_eq!(rig.read().len(), requests.into());
+        rig.wait(gap_ms);
+        let write = rig.ask(&command(requests + 1, 1)).arrived;
+        assert_eq!(rig.wire.now.since(write.at.instant), age_ms * MS);
+        assert_eq!(write.came_at, rig.wire.now);
     }
 }

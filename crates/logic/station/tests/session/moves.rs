@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qgate_chain::IdStyle::{Counting, Opening, Reused};
 
-use qgate_station::{Freshness, Settings, TcpState};
+use qgate_station::{Dating, Freshness, Position, Settings, TcpState};
 use qgate_types::{Reply, Snapshot};
 
 use crate::rig::{MS, Rig, SETTINGS, TRANSIT, both_clocks, command, poll, rtu};
@@ -19,6 +19,7 @@ pub(crate) fn handed_over(mut old: Rig) -> Rig {
     let mut new = Rig::new(Settings { takes_rtu: true, ..SETTINGS });
     new.wait(1_000_000);
     assert!(old.session.can_move(&mut old.wire));
+    new.session.freshness.begin_at(new.wire.now - TRANSIT);
     new.resume(&old.snapshot()).unwrap();
     new
 }
@@ -91,6 +92,105 @@ fn a_request_that_reached_the_old_node_afterwards_is_as_old_as_it_was_there() {
     new.wait(2_000);
     new.session.sweep(new.wire.now, &mut new.wire).unwrap();
     assert!(!new.session.expect_stragglers(12..24, both_clocks(new.wire.now)).unwrap());
+}
+
+/// One that has just come here, and whose station is probed.
+fn probed() -> Rig {
+    let mut new = handed_over(Rig::new(SETTINGS));
+    (new.session.freshness.dating, new.wire.position) = (Dating::Own, Some(Position::default()));
+    new
+}
+
+/// Lets time pass, in which the session looks when it wants to, and its station answers at once.
+fn wait_and_answer(rig: &mut Rig, ms: u32) {
+    let mut look_at = rig.session.freshness.proof().due_at();
+    for _ in 0..ms {
+        if rig.wire.now >= look_at {
+            look_at = rig.session.prove(rig.wire.now, &mut rig.wire).unwrap();
+            rig.wire.state.bare_segments = rig.wire.probes;
+        }
+        rig.wait(1);
+    }
+}
+
+/// Bug 2900. The first two went to a former node that had stalled, and the third came here.
+#[test]
+fn requests_that_fill_a_gap_after_a_move_are_as_old_as_the_move() {
+    let mut new = handed_over(Rig::new(SETTINGS));
+    new.wait(70);
+    new.wire.state.reordered = 1;
+    new.wire.position = Some(Position { expected: 12, announced: 24 });
+    new.send(&command(1, 1));
+    assert_eq!(ages(&mut new), [(1, 70 * MS + TRANSIT)]);
+    new.wait(5);
+    new.wire.position = Some(Position { expected: 36, announced: 24 });
+    new.send(&[command(2, 2), command(3, 3)].concat());
+    assert_eq!(ages(&mut new), [(2, 75 * MS + TRANSIT), (3, 75 * MS + TRANSIT)]);
+    new.send(&command(4, 4));
+    assert_eq!(ages(&mut new), [(4, Duration::ZERO)]);
+}
+
+/// Bug 2900
+#[test]
+fn a_request_that_a_timer_may_have_repeated_is_as_old_as_the_last_that_was_passed_on() {
+    let mut new = probed();
+    new.wait(20);
+    assert!(new.session.expect_stragglers(0..12, both_clocks(new.wire.now)).unwrap());
+    new.exchange(&command(1, 1));
+    new.wait(200);
+    new.send(&command(2, 2));
+    assert_eq!(ages(&mut new), [(2, 200 * MS)]);
+    wait_and_answer(&mut new, 50);
+    new.send(&command(3, 3));
+    assert_eq!(ages(&mut new), [(3, Duration::ZERO)]);
+}
+
+#[test]
+fn it_stays_that_old_if_a_probe_is_answered_while_it_lies_unread() {
+    let mut new = probed();
+    new.wait(200);
+    new.send(&command(1, 1));
+    for _ in 0..2 {
+        new.session.prove(new.wire.now, &mut new.wire).unwrap();
+        new.wire.state.bare_segments = new.wire.probes;
+        new.pause(1);
+    }
+    assert!(!new.session.freshness.may_send_elsewhere());
+    assert_eq!(ages(&mut new), [(1, 202 * MS + TRANSIT)]);
+}
+
+#[test]
+fn the_first_request_after_a_calm_move_is_new_whenever_it_comes() {
+    for (ms, dating) in (0..400).flat_map(|it| [(it, Dating::Own), (it, Dating::Never)]) {
+        let mut new = probed();
+        new.session.freshness.dating = dating;
+        new.session.freshness.set_patience(Some(5000 * MS), SETTINGS.deadline);
+        if dating == Dating::Own {
+            wait_and_answer(&mut new, ms)
+        } else {
+            new.wait(ms)
+        }
+        new.send(&command(1, 1));
+        assert_eq!(ages(&mut new), [(1, Duration::ZERO)], "after {ms} ms");
+    }
+}
+
+#[test]
+fn a_request_that_is_passed_on_after_its_repeat_costs_the_next_one_nothing() {
+    let mut new = handed_over(Rig::new(SETTINGS));
+    new.exchange(&command(1, 1));
+    assert!(new.session.expect_stragglers(0..12, both_clocks(new.wire.now)).unwrap());
+    new.pause(70);
+    new.send(&command(2, 2));
+    assert_eq!(ages(&mut new), [(2, Duration::ZERO)]);
+}
+
+#[test]
+fn it_moves_on_only_once_its_station_is_known_to_send_here() {
+    let mut new = probed();
+    assert!(!new.session.can_move(&mut new.wire));
+    wait_and_answer(&mut new, 60);
+    assert!(new.session.can_move(&mut new.wire));
 }
 
 #[test]

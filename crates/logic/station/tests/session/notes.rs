@@ -3,7 +3,7 @@
 use qgate_chain::DropReason;
 use qgate_chain::IdStyle::{Counting, Reused};
 use qgate_modbus::Span;
-use qgate_station::{Dating, LoggedWrite, NotedConnection, Settings};
+use qgate_station::{Dating, LoggedWrite, NotedConnection, Position, Settings};
 use qgate_types::{Reply, SocketState};
 
 use crate::rig::{DROPPED, MS, Rig, SETTINGS, Seen, both_clocks, command, poll};
@@ -95,6 +95,50 @@ fn an_heir_reads_just_the_open_requests_again_each_with_its_age() {
     holder.ask(&command(4, 1));
     holder.rig.wait(2);
     assert_eq!(ages(&mut holder.heir(&[])), [(2, 35), (4, 32)]);
+}
+
+#[test]
+fn only_what_follows_a_long_withheld_acknowledgement_at_once_counts_from_then() {
+    for (withheld_ms, gap_ms, age_ms) in [(20, 0, 20), (20, 4, 24), (20, 7, 0), (4, 0, 0)] {
+        let mut rig = Rig::new(SETTINGS);
+        rig.wait(100);
+        rig.ask(&poll(1, 5));
+        rig.session.handle_withheld(rig.wire.now, rig.wire.now - withheld_ms * MS);
+        rig.wait(gap_ms);
+        rig.send(&command(2, 1));
+        assert_eq!(ages(&mut rig), [(2, age_ms)]);
+    }
+}
+
+/// Bug 3126.
+#[test]
+fn a_write_may_reach_an_heir_until_long_after_the_notes_have_ended() {
+    let Holder { mut rig, .. } = Holder::new(SETTINGS);
+    rig.session.end_notes(rig.wire.now);
+    for (id, ms, is_noted) in [(1, 7, true), (2, 300, false)] {
+        rig.wait(ms);
+        rig.exchange(&command(id, 1));
+        assert_eq!(rig.is_noted, is_noted);
+    }
+}
+
+/// Bug 3002.
+#[test]
+fn no_probe_shows_a_station_empty_while_its_bytes_are_unnoted() {
+    let mut holder = Holder::new(SETTINGS);
+    holder.rig.wire.position = Some(Position::default());
+    holder.rig.pause(1000);
+    holder.rig.ask(&poll(1, 5));
+    let stays_in_doubt = |Rig { session, wire, .. }: &mut Rig| {
+        for _ in 0..40 {
+            session.prove(wire.now, wire).unwrap();
+            (wire.now, wire.state.bare_segments) = (wire.now + MS, wire.probes);
+        }
+        session.freshness.is_in_doubt()
+    };
+    assert!(stays_in_doubt(&mut holder.rig));
+    holder.note();
+    assert!(!stays_in_doubt(&mut holder.rig));
 }
 
 #[test]

@@ -133,6 +133,18 @@ fn a_pipeline_that_shows_itself_after_a_missing_reply_gets_no_reply_to_take_for_
     }
 }
 
+/// Bug 3001. The retry was a pipeline's next poll, whose station awaits a reply to each.
+#[test]
+fn nor_does_one_that_shows_itself_while_a_retry_is_open() {
+    let mut rig = Rig::new(SETTINGS);
+    let ignored = rig.ask(&poll(7, 1));
+    rig.end(&ignored, Reply::Ignored);
+    rig.wait(200);
+    let [retry, next] = rig.ask_all([&poll(7, 1), &poll(7, 2)]);
+    assert_eq!(rig.answer(&retry), poll(7, 1));
+    assert!(rig.answer(&next).is_empty() && rig.session.is_finished());
+}
+
 #[test]
 fn a_reply_is_not_sent_once_a_late_repeat_of_its_id_lies_unread() {
     for (next_ids, is_sent) in [(&[7][..], false), (&[8], true), (&[8, 7], false)] {

@@ -40,6 +40,8 @@ pub(crate) struct Rig {
     scratch: Scratch,
     /// The verdicts that came with their writes' releases.
     early: Vec<(u32, Delivery)>,
+    /// Whether an heir may get the last released write too.
+    pub(crate) is_noted: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +60,10 @@ pub(crate) struct Wire {
     pub(crate) state: TcpState,
     /// How often that has been asked for.
     pub(crate) looks: u32,
+    /// Without this, the node can't probe.
+    pub(crate) position: Option<Position>,
+    /// How many probes have left.
+    pub(crate) probes: u32,
 }
 
 /// A request that the session has handed on.
@@ -77,7 +83,7 @@ impl Rig {
         let wire = Wire { now, quiet_at: now, state, ..Wire::default() };
         let mut session = Session::new(now, settings, &state, both_clocks(now));
         session.station.timeout = Some(AGES);
-        Self { session, wire, scratch: Scratch::default(), early: Vec::new() }
+        Self { session, wire, scratch: Scratch::default(), early: Vec::new(), is_noted: false }
     }
 
     /// One whose station has shown that it speaks RTU.
@@ -154,6 +160,7 @@ impl Rig {
         while let Some(release) = self.session.release(&outlook, &mut Instant::NEVER.clone()) {
             match release {
                 Release::Write(it) => {
+                    self.is_noted = it.is_noted;
                     self.early.extend(it.verdict.map(|verdict| (it.header.number, verdict)))
                 }
                 Release::Poll(_) => {}
@@ -291,11 +298,12 @@ impl Socket for Wire {
     }
 
     fn locate(&mut self) -> io::Result<(Position, ())> {
-        Err(io::ErrorKind::Unsupported.into())
+        Ok((self.position.ok_or(io::ErrorKind::Unsupported)?, ()))
     }
 
     fn probe(&mut self, (): (), _: bool) -> io::Result<()> {
-        unreachable!("nothing can be located")
+        self.probes += 1;
+        Ok(())
     }
 }
 

@@ -712,3 +712,25 @@ fn hosts_that_keep_asking_for_one_address_leave_a_turn_for_another_host() {
     let probes = network.sent.iter().filter(|(_, frame)| frame.to == STATION_MAC).count();
     assert!(probes <= 50, "{probes} probes in 20 s could shut a switch's port");
 }
+
+#[test]
+fn a_node_that_starts_asks_once_for_each_held_address_and_for_few_at_a_time() {
+    let addresses = || (0..100).map(|it| IpAddr::from([10, 0, 1, it]));
+    let sites = |node| Sites::from_iter(addresses().map(|it| (it, site(node))));
+    let mut network = Network::with(sites);
+    network.run(500);
+    addresses().for_each(|it| network.nodes[0].set_claim(it, Claim::Holder { epoch: 1 }, vec![]));
+    network.run(1_500);
+    network.nodes[1] = Speakers::new(network.now);
+    network.nodes[1].set_sites(network.now, sites(1));
+    let is_probe = |(node, frame): &(usize, Frame)| matches!(frame.packet, Packet::Arp(arp) if *node == 1 && arp.target.octets()[2] == 1);
+    let counts = Vec::from_iter((0..240).map(|_| {
+        network.sent.clear();
+        network.run(1);
+        network.sent.iter().filter(|it| is_probe(it)).count()
+    }));
+    // One is a routine check.
+    assert_eq!((counts.iter().sum(), counts.iter().max()), (101, Some(&(FIRST_BATCH as usize))));
+    let is_ready = |it: &Speaker| it.state().standing.readiness == qgate_types::Readiness::Ready;
+    assert!(network.nodes[1].speakers.values().all(is_ready));
+}

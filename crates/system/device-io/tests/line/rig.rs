@@ -360,8 +360,14 @@ impl Script {
                     self.is_watched = SCREENS.contains(&order.unit);
                     // Each has a connection of its own, so that none waits for another's order.
                     let connection = requester.origin.sequence;
-                    let asker =
-                        Asker { requester, station, connection, route: 0, outlasts_route: false };
+                    let asker = Asker {
+                        requester,
+                        station,
+                        connection,
+                        route: 0,
+                        outlasts_route: false,
+                        is_awaited: false,
+                    };
                     let read = (order.unit, &order.pdu[..]);
                     assert!(device.push_poll(clock, &Timing::new(DEADLINE), read, asker).is_none());
                 }

@@ -34,7 +34,7 @@ enum Label {
 
 /// Keeps from a station whatever its connection's heir could not go on from.
 pub(super) fn egress(table: &Table) -> Vec<Instruction> {
-    let mut ops = Vec::from(load_headers());
+    let mut ops = load_headers();
     ops.extend(find_entry(table, IP_ADDRESSES));
     ops.extend([
         Op::Load(BYTE, R8, (R10, TCP_FLAGS)),
@@ -114,7 +114,7 @@ pub(super) fn egress(table: &Table) -> Vec<Instruction> {
 
 /// Sends a station's segment on to both peers, if its event loop isn't turning.
 pub(super) fn ingress(table: &Table) -> Vec<Instruction> {
-    let mut ops = Vec::from(load_headers());
+    let mut ops = load_headers();
     ops.extend(data_length());
     ops.extend([Op::Jump(SIGNED_AT_MOST, R0, 0, Label::Pass), Op::Copy(R8, R0)]);
     for (size, from, to) in [(WORD, 4, 0), (WORD, 0, 4), (HALF_WORD, 10, 8), (HALF_WORD, 8, 10)] {
@@ -232,12 +232,16 @@ fn verdicts() -> [Op; 6] {
 }
 
 /// Copies the headers to the stack, and passes all but TCP over plain IPv4 over Ethernet.
-fn load_headers() -> [Op; 19] {
-    [
+fn load_headers() -> Vec<Op> {
+    let mut ops = vec![
         Op::Copy(R6, R1),
         Op::Field(R2, SKB_PROTOCOL),
         Op::Jump(NOT_EQUAL, R2, IPV4, Label::Pass),
         Op::Alu(MOVE, R2, 0),
+    ];
+    // Without `CAP_PERFMON`, the verifier lets a program read only what it has stored itself.
+    ops.extend((FRAME & !7..0).step_by(8).map(|at| Op::Store(DOUBLE_WORD, (R10, at), R2)));
+    ops.extend([
         Op::Copy(R3, R10),
         Op::Alu(ADD, R3, FRAME as u32),
         Op::Alu(MOVE, R4, in_frame(0)),
@@ -253,7 +257,8 @@ fn load_headers() -> [Op; 19] {
         Op::Swap(R0, 16),
         Op::Alu(AND, R0, FRAGMENT_BITS),
         Op::Jump(NOT_EQUAL, R0, 0, Label::Pass),
-    ]
+    ]);
+    ops
 }
 
 /// Has r7 point to the entry whose key lies at `key` on the stack, or passes the packet.

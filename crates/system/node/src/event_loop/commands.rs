@@ -4,28 +4,19 @@ use std::io;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
-use qgate_cell::{
-    CellConfig, CellId, ControllerConfig, ControllerId, Now, RepeatRules, WriteSource,
-};
+use qgate_cell::{CellConfig, CellId, ControllerConfig, ControllerId, Now, RepeatRules};
 use qgate_chain::Members;
 use qgate_config::keys::Placement;
 use qgate_config::{Cell, Controller, Plant};
 use qgate_device::allows_further_connections;
 use qgate_fence::Fence;
 use qgate_paths::Path;
+use qgate_shard::PortPlan;
 use qgate_shard::throttle::Throttle;
-use qgate_shard::{PortPlan, StationCounts};
 
 use super::{Guarded, Shard, System};
-use crate::command::{CellPlan, Command, LoopPlan, LoopSnapshot};
+use crate::command::{CellPlan, Command, LoopPlan};
 use crate::{Engine, clock, placement, revisions};
-
-/// How long a node that is stopping waits for its handovers and its last answers.
-const HANDOVER_TIME_MAX: Duration = Duration::from_secs(3);
-/// An answer shows that a controller is reached for this long, which is less than the path checks
-/// take to find a cut.
-const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
 
 impl System {
     pub(super) fn handle_command(&mut self, shard: &mut Shard, command: Command) -> io::Result<()> {
@@ -40,6 +31,10 @@ impl System {
             }
             Command::Unreachable { peer, error } => self.peers.handle_unreachable(&peer, error),
             Command::Apply(plan, done) => {
+                // A snapshot shows one plan.
+                while !self.snapshots.is_empty() {
+                    self.advance_snapshot(shard);
+                }
                 self.apply(shard, now, plan)?;
                 shard.engine.journal().flush_for(done);
             }
@@ -50,12 +45,9 @@ impl System {
                 self.paths = paths;
                 self.report_paths(shard, now);
             }
-            Command::Snapshot(answer) => drop(answer.send(self.snapshot(shard, now))),
+            Command::Snapshot(answer) => self.begin_snapshot(shard, answer),
             Command::WithEngine(act) => act(&mut shard.engine, now),
-            Command::Leave => {
-                shard.begin_leaving(now);
-                self.leave_by = Some(now.instant + HANDOVER_TIME_MAX);
-            }
+            Command::Leave => shard.begin_leaving(now),
         }
         Ok(())
     }
@@ -147,97 +139,9 @@ impl System {
             }
         }
     }
-
-    fn snapshot(&mut self, shard: &mut Shard, now: Now) -> LoopSnapshot {
-        let (mut cells, stations) = (Vec::new(), shard.stations.counts());
-        for (&id, &Guarded { ref cell, is_released, .. }) in &self.cells {
-            cells.push(CellSnapshot {
-                name: cell.name.clone(),
-                status: shard.engine.cell_status(id).expect("the engine has the cell"),
-                waits: shard
-                    .engine
-                    .cell_key(id)
-                    .map(|key| shard.engine.journal().waits(key))
-                    .unwrap_or_default(),
-                released: is_released,
-                flushing_ms: shard.engine.journal().flushing_for().as_millis() as u64,
-                signed: 0,
-                damage: Vec::new(),
-                awaited: Vec::new(),
-                is_past_unknown: false,
-                has_unread_archive: false,
-                addresses: self.addresses.statuses(&shard.engine, &shard.stations, id),
-                controllers: Vec::from_iter(
-                    cell.controllers
-                        .iter()
-                        .map(|settings| self.controller_snapshot(shard, cell, settings, &stations)),
-                ),
-            });
-        }
-        let (leaving, peers) = (self.leave_by.is_some(), self.peers.snapshot(now.instant));
-        let lost_time = [self.lost_time.paused, self.lost_time.starved, self.lost_time.full];
-        let flushes = shard.engine.journal().flush_times();
-        let loops = vec![self.busy_time.read(&self.lost_time, self.cores.latest())];
-        LoopSnapshot { leaving, flushes, lost_time, loops, peers, cells }
-    }
-
-    fn controller_snapshot(
-        &self,
-        shard: &Shard,
-        cell: &Cell,
-        settings: &Controller,
-        stations: &HashMap<ControllerId, StationCounts>,
-    ) -> ControllerSnapshot {
-        let id = controller_id(&shard.engine, cell, settings);
-        let device = shard.engine.device(id).expect("its cell is guarded");
-        let (report, stations) = (device.report(clock::instant()), &stations[&id]);
-        ControllerSnapshot {
-            name: settings.name.clone(),
-            address: Some(settings.address.canonical()),
-            port: Some(settings.port),
-            awaits_source: shard.engine.write_source(id) == WriteSource::Pending,
-            line: match report.state {
-                qgate_device::LineState::Idle => LineState::Idle,
-                qgate_device::LineState::Up => LineState::Up,
-                qgate_device::LineState::Down => LineState::Down,
-            },
-            path: self.paths.to(settings),
-            answering: report.answered_ago.is_some_and(|ago| ago < ANSWER_AGE_MAX),
-            is_untried: report.is_untried,
-            hung: report.diagnosis.is_some() && report.silent_for > Some(settings.timeout),
-            is_slow: report.is_slow,
-            answer_us: report.answer_time.as_micros() as u64,
-            dead_unit_us: report.dead_unit_time.map(|time| time.as_micros() as u64),
-            is_only_slow: report.is_only_slow && stations.advice.is_none(),
-            gateway_fails: report.gateway_fails,
-            has_hung_up: report.has_hung_up,
-            lacking_setpoints: (shard.engine.lacking_setpoints(id).iter().flatten())
-                .map(|it| (format!("unit {} {}", it.unit, it.span), it.span.count()))
-                .collect(),
-            diagnosis: report
-                .diagnosis
-                .into_iter()
-                .chain(stations.advice.as_ref().map(ToString::to_string))
-                .reduce(|a, b| format!("{a}; {b}")),
-            tls_refusal: stations.tls_refusal.clone(),
-            unproved_hosts: stations.unproved_hosts.iter().copied().collect(),
-            past_budget: stations.past_budget,
-            traffic: device.traffic,
-            connects: report.connects,
-            timeouts: report.timeouts,
-            bad_answers: report.bad_answers,
-            lost_requests: report.losses.requests,
-            lost_answers: report.losses.answers,
-            repair_packets: report.losses.extra_segments,
-            stations: stations.connections,
-            malformed: stations.malformed,
-            polls_denied: stations.polls_denied,
-            reported: stations.reported,
-        }
-    }
 }
 
-fn controller_id(engine: &Engine, cell: &Cell, controller: &Controller) -> ControllerId {
+pub(super) fn controller_id(engine: &Engine, cell: &Cell, controller: &Controller) -> ControllerId {
     let id = engine.controller(CellId::of(&cell.name), &controller.name);
     id.expect("the engine has been given the controller")
 }

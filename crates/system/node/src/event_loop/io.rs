@@ -1,7 +1,6 @@
 //! The node's side of [`Io`].
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Event, Instant, Now, Urgency};
@@ -71,7 +70,10 @@ impl Io<MeteredLog> for System {
     }
 
     fn take_commands(&mut self, shard: &mut Shard) -> Result<Progress, Error> {
-        let Ok(command) = self.inbox.try_recv() else { return Ok(Progress::Done) };
+        let Ok(command) = self.inbox.try_recv() else {
+            self.advance_snapshot(shard);
+            return Ok(Progress::Done);
+        };
         self.handle_command(shard, command)?;
         Ok(Progress::More)
     }
@@ -80,8 +82,8 @@ impl Io<MeteredLog> for System {
         self.addresses.report(engine);
     }
 
-    fn flush(&mut self, journal: &mut MeteredLog, urgency: Urgency, gap: Range<Duration>) {
-        journal.flush(urgency, gap);
+    fn flush(&mut self, journal: &mut MeteredLog, urgency: Urgency, wait_max: Duration) {
+        journal.flush(urgency, wait_max);
     }
 
     fn read_peers(&mut self, engine: &mut Engine) -> (bool, Progress) {

@@ -3,10 +3,12 @@
 mod commands;
 mod epoll;
 mod io;
+mod snapshots;
 pub(crate) mod threads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::{Events, Poll, Registry, Waker};
 use qgate_address::Addresses;
@@ -20,6 +22,7 @@ use qgate_shard::Ready;
 use qgate_shard::throttle::Throttle;
 use qgate_store::Store;
 
+use self::snapshots::PartialSnapshot;
 use self::threads::{Loop, Turned};
 use crate::addresses::CellAddresses;
 use crate::clock;
@@ -40,6 +43,8 @@ use crate::{Engine, Error};
 
 /// Readiness events fetched by one call.
 const EVENTS_MAX: usize = 1024;
+/// How long a node that is stopping waits for its last cell's handover and its last answers.
+pub(crate) const HANDOVER_TIME_MAX: Duration = Duration::from_secs(3);
 
 type Shard = qgate_shard::Shard<MeteredLog, StationSockets>;
 
@@ -60,6 +65,9 @@ pub(crate) struct EventLoop {
     system: System,
     /// For a thread that waits for several loops.
     epoll: Arc<Registry>,
+    /// Whether the node has over two cores. With fewer, the backlog that parts a shared thread costs
+    /// a burst its writes (`journal/first-second-of-a-flood.md`).
+    may_share: bool,
 }
 
 /// The sockets of one shard, and its ways to the node's other threads.
@@ -83,7 +91,9 @@ struct System {
     history: HistoryServices,
     inbox: Receiver<Command>,
     cells: BTreeMap<CellId, Guarded>,
-    /// Set once the node is told to stop, to when it stops even with work in hand.
+    handle: LoopHandle,
+    snapshots: VecDeque<PartialSnapshot>,
+    /// Set once the last cell begins its handover, to when it stops even with work in hand.
     leave_by: Option<Instant>,
     paths: Arc<Paths>,
 }
@@ -116,7 +126,7 @@ impl EventLoop {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret).map_err(std::io::Error::other)?;
         let identity = Identity { name, incarnation, boot: store.boot(), secret };
-        let engine = Engine::new(now, identity, timing, MeteredLog::new(log));
+        let engine = Engine::new(now, identity, timing, MeteredLog::new(log, &timing));
         let stations = StationSockets::new(registry.try_clone()?);
         let shard = Shard::new(engine, stations, room, Pace::new(timing.deadline));
         let epoll = Arc::new(registry.try_clone()?);
@@ -136,11 +146,14 @@ impl EventLoop {
             history,
             inbox,
             cells: BTreeMap::new(),
+            handle: handle.clone(),
+            snapshots: VecDeque::new(),
             leave_by: None,
             paths: Arc::default(),
             poll,
         };
-        Ok((Self { shard, system, epoll }, handle))
+        let may_share = std::thread::available_parallelism()?.get() > 2;
+        Ok((Self { shard, system, epoll, may_share }, handle))
     }
 }
 
@@ -153,7 +166,12 @@ impl Loop for EventLoop {
         let (now, is_real_time) = (clock::instant(), self.system.is_real_time);
         let took = now.since(self.shard.woke_at());
         self.system.busy_time.add_turn(took);
-        let can_share = self.system.leave_by.is_none() && self.shard.can_share_thread(&self.system);
+        if self.shard.engine.is_leaving() {
+            self.system.leave_by.get_or_insert(now + HANDOVER_TIME_MAX);
+        }
+        let can_share = self.may_share
+            && !self.shard.engine.is_stopping()
+            && self.shard.can_share_thread(&self.system);
         Ok(Turned { now, took, can_share, is_real_time })
     }
 

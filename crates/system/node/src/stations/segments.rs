@@ -2,6 +2,7 @@
 //! reply from a segment, which the Modbus implementation guide allows.
 //!
 //! A packet costs far more than a reply. So in a flood, only a small TCP stack's replies stay apart.
+//! Parting some of the others would help no station, since it would still get the rest together.
 
 use std::cell::Cell;
 use std::io;
@@ -13,8 +14,8 @@ use socket2::SockRef;
 
 use crate::clock;
 
-/// What one further segment uses up, and how much an event loop can save. That makes 2,000 a second,
-/// or about 1% of a core.
+/// What one further segment uses up, and how much an event loop can save or owe. A flood is thus one
+/// that needs over 2,000 a second.
 const SEGMENT_COST: Duration = Duration::from_micros(500);
 const SAVINGS_MAX: Duration = Duration::from_millis(250);
 
@@ -29,10 +30,9 @@ pub(super) fn hold_several(bytes: &[u8]) -> bool {
 
 /// Sends as many of `bytes` as the socket takes, and says how many.
 pub(super) fn send(socket: SockRef<'_>, bytes: &[u8], is_small_stack: bool) -> io::Result<usize> {
-    let mut sent = 0;
+    let (mut sent, is_split) = (0, is_small_stack || can_spare(clock::instant(), count(bytes) - 1));
     while sent < bytes.len() {
         let rest = &bytes[sent..];
-        let is_split = hold_several(rest) && (is_small_stack || can_spare_one());
         let part = if is_split { &rest[..first_len(rest)] } else { rest };
         // The kernel joins nothing to the end of a record, not even to repeat it.
         match socket.send_with_flags(part, libc::MSG_EOR | libc::MSG_NOSIGNAL) {
@@ -49,10 +49,19 @@ fn first_len(bytes: &[u8]) -> usize {
     Frame::parse(bytes).ok().flatten().map_or(bytes.len(), |it| it.wire_len())
 }
 
-fn can_spare_one() -> bool {
-    let now = clock::instant();
-    let spent_until = SPENT_UNTIL.get().max(now - SAVINGS_MAX) + SEGMENT_COST;
-    (spent_until <= now).then(|| SPENT_UNTIL.set(spent_until)).is_some()
+fn count(mut bytes: &[u8]) -> u32 {
+    let mut frames = 0;
+    while !bytes.is_empty() {
+        (bytes, frames) = (&bytes[first_len(bytes)..], frames + 1);
+    }
+    frames
+}
+
+/// Segments that are refused count too, so a lasting flood gets none.
+fn can_spare(now: Instant, segments: u32) -> bool {
+    let spent_until = SPENT_UNTIL.get().max(now - SAVINGS_MAX) + SEGMENT_COST * segments;
+    SPENT_UNTIL.set(spent_until.min(now + SAVINGS_MAX));
+    spent_until <= now
 }
 
 #[cfg(test)]
@@ -80,5 +89,23 @@ mod tests {
         assert_eq!(segments(false), 3);
         SPENT_UNTIL.set(clock::instant() + Duration::from_secs(3600));
         assert_eq!([segments(false), segments(true)], [1, 3]);
+    }
+
+    #[test]
+    fn a_lasting_flood_gets_no_further_segments_until_it_is_over() {
+        let mut now = Instant(0) + Duration::from_secs(10);
+        // For one second, each 10 ms bring so many pairs of replies.
+        let mut parted = |pairs| {
+            let tick = |_| {
+                now = now + Duration::from_millis(10);
+                (0..pairs).filter(|_| can_spare(now, 1)).count()
+            };
+            (0..100).map(tick).sum::<usize>()
+        };
+        assert_eq!(parted(19), 1900);
+        parted(40);
+        assert_eq!(parted(40), 0);
+        parted(1);
+        assert_eq!(parted(19), 1900);
     }
 }

@@ -116,7 +116,7 @@ impl Service {
                     }
                 }
             }
-            if self.addresses.has_news() {
+            if !self.addresses.take_changed().is_empty() {
                 self.follow_addresses();
             }
             if now() >= sweep_at {

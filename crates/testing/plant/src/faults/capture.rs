@@ -14,10 +14,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use etherparse::{Ipv4Slice, TcpSlice};
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
 use nix::sys::socket::{self, ControlMessageOwned, MsgFlags, sockopt};
 use nix::sys::time::TimeSpec;
 use qgate_modbus::Frame;
-use socket2::{Domain, Protocol, Socket, Type};
+use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use crate::error::Result;
 use crate::records::{Recorder, Sighting};
@@ -27,6 +28,8 @@ use crate::traffic::WriteId;
 const BUFFER_LEN: usize = 64 << 20;
 /// The stamps are the kernel's, so it matters little when a packet is read.
 const READ_GAP: Duration = Duration::from_millis(20);
+/// Where an IPv4 header has its sender.
+const SOURCE_OFFSET: u32 = 12;
 
 /// A capture that is under way.
 pub(crate) struct Capture {
@@ -50,7 +53,15 @@ pub(super) fn tap(sender: Option<Ipv4Addr>) -> io::Result<Socket> {
     let tap = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(Protocol::TCP))?;
     socket::setsockopt(&tap, sockopt::ReceiveTimestampns, &true)?;
     socket::setsockopt(&tap, sockopt::RcvBufForce, &BUFFER_LEN)?;
-    sender.map(|it| tap.connect(&SocketAddrV4::new(it, 0).into())).transpose()?;
+    // To connect it would also bind it to the host's own address, and so hide the floating ones.
+    if let Some(sender) = sender {
+        tap.attach_filter(&[
+            SockFilter::new((BPF_LD | BPF_W | BPF_ABS) as u16, 0, 0, SOURCE_OFFSET),
+            SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, 1, sender.to_bits()),
+            SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+            SockFilter::new(BPF_RET as u16, 0, 0, 0),
+        ])?;
+    }
     Ok(tap)
 }
 
@@ -61,15 +72,20 @@ impl Capture {
         let is_over = Arc::new(AtomicBool::new(false));
         let must_end = is_over.clone();
         let reader = thread::spawn(move || {
-            let (mut flows, mut buffer) = (HashMap::new(), vec![0; 1 << 16]);
+            let (mut flows, mut packets, mut buffer) = (HashMap::new(), vec![], vec![0; 1 << 16]);
             loop {
                 let is_last = must_end.load(Ordering::Relaxed);
                 for (tap, place) in &taps {
                     while let Some((len, at_ns)) = receive(tap, &mut buffer) {
-                        follow(&mut flows, &buffer[..len], at_ns, |at_ns, id| {
-                            recorder.push(&Sighting { at_ns, id, place: *place });
-                        });
+                        packets.push((at_ns, *place, buffer[..len].to_vec()));
                     }
+                }
+                // A segment can reach two holders of an address, and the first counts.
+                packets.sort_by_key(|it| it.0);
+                for (at_ns, place, packet) in packets.drain(..) {
+                    follow(&mut flows, &packet, at_ns, |at_ns, id| {
+                        recorder.push(&Sighting { at_ns, id, place });
+                    });
                 }
                 if is_last {
                     return recorder.finish(&());
@@ -160,6 +176,20 @@ impl Flow {
 mod tests {
     use super::*;
     use crate::traffic::{REGISTERS_MIN, UNIT};
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_tap_sees_what_its_sender_alone_sends_to_any_address_of_its_host() {
+        let (near, far) = qgate_netlab::Host::pair();
+        near.sh("ip addr add 10.0.0.50/32 dev lo");
+        let tap = near.run(|| tap(Some(Ipv4Addr::new(10, 0, 0, 2)))).unwrap();
+        for host in [&near, &far] {
+            host.run(|| std::net::TcpStream::connect("10.0.0.50:502")).unwrap_err();
+        }
+        let mut buffer = [0; 128];
+        receive(&tap, &mut buffer).expect("the tap has the SYN before it is refused");
+        assert_eq!(buffer[12..20], [10, 0, 0, 2, 10, 0, 0, 50]);
+    }
 
     #[test]
     fn a_write_has_arrived_once_it_and_all_before_it_have() {

@@ -115,12 +115,14 @@ fn error_of_wait(
     request: &Request,
     sent: Time,
 ) -> Duration {
-    let (history, node) = (evidence.history, evidence.history.node_of(request));
+    let history = evidence.history;
+    let adoptions = &history.connections[request.connection()].adoptions;
+    // An heir may give the reply to a write that its former holder had proposed.
+    let node = adoptions.iter().find(|it| it.0 >= sent).map_or(history.node_of(request), |it| it.1);
     let span = request.arrived.saturating_sub(CLOCK_MEMORY)..sent;
     // A busy leader reads a packet only in its next turn.
     let unread = if history.may_overload { ms(10) } else { ms(1) };
-    let adoptions = history.connections[request.connection()].adoptions.iter();
-    let adoptions = adoptions.filter(|it| (request.sent..sent).contains(&it.0));
+    let adoptions = adoptions.iter().filter(|it| (request.sent..sent).contains(&it.0));
     // A handover moves it in the same way.
     if adoptions.clone().any(|&(_, former)| history.may_be_parted(former, node, &span)) {
         return history.deadline;

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use qgate_cell::{ControllerId, Event, Instant, Now, Urgency};
@@ -90,7 +89,7 @@ impl Io<Journal> for System<'_> {
         while self.take(engine, Source::Addresses) == Progress::More {}
     }
 
-    fn flush(&mut self, journal: &mut Journal, urgency: Urgency, _: Range<Duration>) {
+    fn flush(&mut self, journal: &mut Journal, urgency: Urgency, _: Duration) {
         let batch = std::mem::take(&mut journal.batch);
         self.host.flushes.push(self.env, self.caller.process, &batch, urgency);
     }

@@ -194,6 +194,8 @@ impl Process {
             && (!self.host.is_leaving_cell
                 || self.shard.engine.leave_cell(self.last_ran, env.cell_ids[0]))
             && self.shard.is_drained()
+            // A real node that leaves a cell finishes its turn.
+            && !(self.host.is_leaving_cell && self.shard.engine.sessions().has_to_send())
     }
 
     /// Whether all that its engine has written is on the disk.

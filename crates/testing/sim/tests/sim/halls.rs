@@ -124,6 +124,21 @@ fn nodes_that_stall_alike_keep_their_addresses() {
     });
 }
 
+/// A ring that heals cuts all three nodes from everything, and not every path is back at once.
+#[test]
+fn a_cut_of_all_three_nodes_moves_no_address() {
+    [35, 50, 120, 200].into_par_iter().for_each(|span| {
+        let mut world = hall(settings(6), span);
+        let began = world.now();
+        NODES.into_iter().for_each(|it| world.inject(Fault::Unplug(it), ms(span)));
+        for controller in 0..6 * CONTROLLERS_PER_CELL {
+            world.inject(Fault::CutController(A, controller), ms(span + 20));
+        }
+        world.run_for(ms(1_000));
+        assert_eq!(address_moves(&passes(world), began), 0, "{span} ms");
+    });
+}
+
 #[test]
 fn after_a_cold_start_each_cell_waits_for_its_home_node() {
     [[0, 100, 200], [400, 0, 0], [0, 0, 600]].into_par_iter().for_each(|delays| {
@@ -229,4 +244,33 @@ fn loss_on_starved_nodes(seed: u64) -> f64 {
 fn polls_give_way_to_writes_on_starved_nodes() {
     let loss = (0..3).into_par_iter().map(loss_on_starved_nodes).sum::<f64>() / 3.0;
     assert!(loss < 0.25, "{loss}");
+}
+
+/// Two nodes can't carry its polls, so they defer them, and no connection is ever quiet by itself.
+#[test]
+fn full_nodes_soon_give_its_cells_back_to_one_that_was_stopped_by_plan() {
+    let usual = settings(12);
+    let load = Load { gap: ms(2), polls: 0.95, ..usual.load };
+    let mut world = hall(Settings { cpu_cost: 10, load, ..usual }, 0);
+    world.inject(Fault::Shutdown(A), ms(1_500));
+    world.run_for(ms(1_500));
+    assert_eq!(work(&world)[A], 0);
+    let has_most = |it: &World| work(it)[A] >= 3 * (CONTROLLERS_PER_CELL + 1);
+    assert!(world.run_until(ms(2_500), has_most), "{:?}", work(&world));
+}
+
+/// It hears that neither peer hears it, as after a long turn, and so seems to have no taker.
+#[test]
+fn a_short_silence_of_a_node_that_stops_breaks_no_connection() {
+    (0..6).into_par_iter().for_each(|seed| {
+        let mut world = hall(settings(12), seed);
+        let connections = world.history().connections.len();
+        world.inject(Fault::Shutdown(A), FOR_GOOD);
+        world.run_for(ms(20 + 25 * seed));
+        [B, C].into_iter().for_each(|it| world.inject(Fault::HoldLink(A, it), ms(25)));
+        world.run_for(ms(1_000));
+        assert_eq!(work(&world)[A], 0, "seed {seed}");
+        assert_eq!(world.history().connections.len(), connections, "seed {seed}");
+        passes(world);
+    });
 }

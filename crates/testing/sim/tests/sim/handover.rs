@@ -2,6 +2,8 @@
 
 mod controllers;
 
+use std::ops::RangeInclusive;
+
 use qgate_sim::{Fault, Moment, Parting, Settings, World, ms, us};
 
 use crate::{A, B, C, FOR_GOOD, deliveries, passes, plant};
@@ -175,20 +177,41 @@ fn a_connection_whose_last_bytes_stay_in_the_old_node_is_closed() {
 
 /// The moves take CPU from nodes that are also taking over the stopped one's load.
 #[test]
-fn a_node_that_stops_spreads_its_moves_over_the_time_that_it_has() {
-    for (cells, span_ms) in [(6, 100..120), (21, 390..420), (42, 810..850), (63, 870..910)] {
+fn a_node_that_stops_has_one_cell_on_the_move_at_a_time() {
+    for cells in [6, 63] {
         let usual = Settings { floating_addresses: true, ..Settings::default() };
         let mut world = plant(Settings { cells, controllers_per_cell: 4, ..usual }, 0);
         world.run_for(ms(100));
-        let held =
-            |it: &World| (0..cells * 4).filter(|&plc| it.floating_holder(plc) == Some(A)).count();
-        assert_eq!(held(&world), cells * 4 / 3);
-        let began = world.now();
+        let work = |it: &World, cell: usize| {
+            let holders = (4 * cell..4 * cell + 4).map(|plc| it.floating_holder(plc));
+            holders.chain([it.leader(cell)]).filter(|&it| it == Some(A)).count()
+        };
+        let count = |it: &World, amounts: RangeInclusive<usize>| {
+            (0..cells).filter(|&cell| amounts.contains(&work(it, cell))).count()
+        };
+        assert_eq!(count(&world, 5..=5), cells / 3);
         world.inject(Fault::Shutdown(A), FOR_GOOD);
-        assert!(world.run_until(ms(1_000), |it| held(it) == 0));
-        let took = (world.now() - began).as_millis();
-        assert!(span_ms.contains(&took), "{cells} cells took {took} ms");
+        let has_ended = world.run_until(ms(110) * cells as u32 / 3, |it| {
+            assert!(count(it, 1..=4) <= 1, "of {cells} cells");
+            count(it, 1..=5) == 0
+        });
+        assert!(has_ended, "with {cells} cells");
     }
+}
+
+#[test]
+fn a_cell_with_a_slow_request_holds_up_a_stop_of_the_others_only_briefly() {
+    let usual = Settings { floating_addresses: true, ..Settings::default() };
+    let mut world = plant(Settings { cells: 6, controllers_per_cell: 1, ..usual }, 0);
+    world.run_for(ms(100));
+    world.inject(Fault::StallController(0), ms(380));
+    let slow = world.poll_floating(0).unwrap();
+    world.run_for(ms(5));
+    world.inject(Fault::Shutdown(A), FOR_GOOD);
+    world.run_for(ms(340));
+    assert_eq!([0, 3].map(|it| world.floating_holder(it) == Some(A)), [true, false]);
+    world.run_for(ms(300));
+    assert!(passes(world).requests[slow].heard);
 }
 
 #[test]

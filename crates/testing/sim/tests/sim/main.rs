@@ -9,6 +9,7 @@ mod clocks;
 mod costs;
 mod crowding;
 mod failover;
+mod full_nodes;
 mod halls;
 mod handover;
 mod health;
@@ -35,7 +36,6 @@ mod spreading;
 mod stalls;
 mod stations;
 mod takeovers;
-mod timetable;
 mod unread;
 mod upgrades;
 

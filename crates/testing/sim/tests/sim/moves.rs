@@ -183,6 +183,30 @@ fn cell_outlasts_the_loss_of_either_node_that_stays_at_any_step() {
     assert_eq!(stopped, []);
 }
 
+/// Bug 2860. A link that is reset during the copy rules its peer out as a spare.
+#[test]
+fn cell_outlasts_the_loss_of_the_only_source_of_a_copy() {
+    let mut stopped = Vec::new();
+    for (seed, delay_us) in (0..).zip((0..12_000).step_by(1_000)) {
+        for (victim, survivor) in [(A, B), (B, A)] {
+            let mut world = plant(Settings::default(), seed);
+            world.set_loaded(true);
+            world.run_for(ms(3_000));
+            world.begin_move(C);
+            assert!(world.run_until(ms(3_000), is_joining));
+            world.run_for(us(delay_us));
+            world.inject(Fault::Isolate(C), ms(200));
+            world.inject(Fault::ResetLink(C, survivor), ms(100));
+            world.inject(Fault::PowerCut(victim, Moment::Now), FOR_GOOD);
+            world.set_loaded(false);
+            world.run_for(ms(3_000));
+            stopped.extend((!forwards(&mut world, survivor)).then_some((seed, victim)));
+            assert_eq!(moves(&passes(world)), 1);
+        }
+    }
+    assert_eq!(stopped, []);
+}
+
 #[test]
 fn cell_outlasts_a_failure_before_its_new_node_has_heard_both_others() {
     assert!(outlasts_a_failure_in_a_move(0, ms(0), A).unwrap(), "writes have stopped");

@@ -95,6 +95,28 @@ fn no_poll_is_lost_to_a_write_that_commits_as_two_slow_disks_come_back() {
     }
 }
 
+/// After a slow commit the poll has only 4.5 ms before the next write passes it (bug 3280).
+#[test]
+fn a_relayed_poll_between_two_writes_waits_for_no_other_packet() {
+    let usual = Settings::default();
+    let load = Load { gap: ms(30), polls: 1.0, ..usual.load };
+    let mut world = plant(Settings { load, window: 32, ..usual }, 0);
+    world.set_loaded(true);
+    let pairs = Vec::from_iter((0..200_u8).map(|number| {
+        let write = world.write(B, 0).unwrap();
+        world.follow(write, &[3, 0, 0, 0, 20]);
+        let next = world.follow(write, &[6, 0, 0, 0, number]).unwrap();
+        world.run_for(us(17_130));
+        [write, next]
+    }));
+    let history = passes(world);
+    let answered = |request: usize| history.requests[request].replies[0].0;
+    let mut waits = Vec::from_iter(pairs.iter().map(|it| answered(it[1]) - answered(it[0])));
+    waits.sort();
+    // The poll and the commit take under 3.2 ms together.
+    assert!(waits[waits.len() * 9 / 10] < us(3_500), "{waits:?}");
+}
+
 /// The poll then leaves just as the next write's patience ends, and can lose that race (bug 501).
 /// With bug 500, a third of the leaders lost it.
 #[test]

@@ -368,6 +368,54 @@ fn no_drop_in_a_stalled_link_is_put_down_to_a_busy_controller() {
     }
 }
 
+/// Bug 1394. The leader is held up until about the deadline, before the commit or just after it.
+#[test]
+fn no_drop_in_a_leader_s_pause_is_put_down_to_a_busy_controller() {
+    let mut dropped = 0;
+    for (pause_ms, delay_us) in
+        [44, 50, 60].into_iter().flat_map(|it| (0..12).map(move |n| (it, n * 750)))
+    {
+        let mut world = plant(
+            Settings {
+                window: 1,
+                service_time: ms(5),
+                is_service_steady: true,
+                ..crate::telling()
+            },
+            0,
+        );
+        (0..4).for_each(|_| assert!(forwards(&mut world, A)));
+        (0..3).for_each(|_| _ = world.write(A, 0));
+        world.run_for(ms(delay_us) / 1000);
+        world.inject(Fault::Pause(A, Moment::Now), ms(pause_ms));
+        world.run_for(ms(300));
+        for (_, reply) in passes(world).requests.iter().flat_map(|it| &it.replies) {
+            assert_ne!(
+                *reply,
+                Reply::Dropped(DropReason::ControllerBusy),
+                "{pause_ms}, {delay_us}"
+            );
+            dropped += usize::from(matches!(reply, Reply::Dropped(_)));
+        }
+    }
+    assert!(dropped > 0);
+}
+
+/// Bug 1394.
+#[test]
+fn nor_is_one_that_had_spent_most_of_its_time_on_the_disks() {
+    let mut world = plant(
+        Settings { window: 1, service_time: ms(15), is_service_steady: true, ..crate::telling() },
+        0,
+    );
+    assert!(forwards(&mut world, A));
+    [A, B, C].into_iter().for_each(|it| world.inject(Fault::StallDisk(it), ms(35)));
+    let writes = [(); 2].map(|()| world.write(A, 0).unwrap());
+    world.run_for(ms(300));
+    let reply = &passes(world).requests[writes[1]].replies[0].1;
+    assert_eq!(*reply, Reply::Dropped(DropReason::Late));
+}
+
 #[test]
 fn drop_behind_a_slow_write_is_put_down_to_a_busy_controller_though_its_polls_are_quick() {
     let usual = Settings { ack_delay: ms(60), retransmit_after: None, ..crate::telling() };

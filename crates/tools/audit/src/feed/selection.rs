@@ -61,6 +61,9 @@ impl Kind {
                 Record::Refused { .. } => {
                     matches!(self, Self::Writes | Self::Denied | Self::Dropped)
                 }
+                Record::Note { topic: Topic::TakenOver, .. } => {
+                    matches!(self, Self::Writes | Self::Dropped)
+                }
                 Record::Outcomes(_) => !matches!(self, Self::Denied | Self::Late | Self::Observed),
                 Record::Observed(it) => self == Self::Observed && it.expected != it.seen,
                 Record::Late { .. } | Record::MaybeLate { .. } => {

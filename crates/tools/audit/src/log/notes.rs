@@ -47,6 +47,8 @@ const EXTRAS: &str = "nobody has signed the tags and old values in this export, 
     tags, add --tags or --plant";
 const PASSED: &str = "connections in other protocols were passed during this time, and the log doesn't \
     show what they changed. The events `opened` and `closed` say when, and to which controller";
+const TAKEN_OVER: &str = "a node had read writes in this time when it lost their connections to \
+    another. Those that have no record of their own never ran. The events `taken_over` quote them";
 const CROWDED: &str = "a controller has had writes to more addresses than a state has room for, and \
     those that came last are missing. Search for them with `qgate log`";
 const CLOCKS: &str = "the nodes' clocks showed this time more than once, so all that changed in between \
@@ -225,6 +227,7 @@ impl fmt::Display for Note {
             Gap::OldValues { .. } => f.write_str(OLD_VALUES),
             Gap::Forgotten { .. } => f.write_str(FORGOTTEN),
             Gap::Passed => f.write_str(PASSED),
+            Gap::TakenOver => f.write_str(TAKEN_OVER),
             Gap::Crowded => f.write_str(CROWDED),
             Gap::Clocks { from, until } if self.cells.len() == 1 => {
                 write!(f, "{CLOCKS}. It lies from record {from} to record {until}")

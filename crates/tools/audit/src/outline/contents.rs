@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::ops::{BitOrAssign, Range};
 
 use foldhash::HashMap;
-use qgate_chain::{DropReason, Origin, Outcome, Record, WallTime, Write, WriteVersion};
+use qgate_chain::{DropReason, Origin, Outcome, Record, Topic, WallTime, Write, WriteVersion};
 use qgate_history::{BLOCK_RECORDS, block_of};
 use qgate_modbus::{Span, Table};
 use serde::{Deserialize, Serialize};
@@ -124,7 +124,9 @@ impl ContentsBuilder {
             _ => {}
         }
         contents.events.add(index);
-        if ends_old_values(record) || matches!(record, Record::Refused { .. }) {
+        let stands_for_writes =
+            matches!(record, Record::Refused { .. } | Record::Note { topic: Topic::TakenOver, .. });
+        if ends_old_values(record) || stands_for_writes {
             contents.breaks.add(index);
         }
     }

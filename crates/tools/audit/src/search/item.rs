@@ -100,6 +100,8 @@ pub enum Gap {
     Damaged { from: u64 },
     /// Writes were refused in this time, and the chain has only their count.
     Counted { count: u64, from: WallTime, until: WallTime },
+    /// A lost node had read writes of this time, and only notes may tell of them.
+    TakenOver,
     /// Writes passed the other filters, and their functions don't say which addresses they touch.
     UnknownEffect { count: u64 },
     /// Writes passed the other filters, and went to controllers that the cell has no longer.
@@ -215,6 +217,11 @@ impl Gap {
                 | TagsMissing
                 | StatedRevision { .. }
         )
+    }
+
+    /// Whether all the writes that it speaks of were dropped.
+    pub fn is_of_drops(self) -> bool {
+        matches!(self, Self::Counted { .. } | Self::TakenOver)
     }
 
     /// Whether it counts the writes of one block, so that a note adds it to others.

@@ -16,6 +16,8 @@ use crate::error::Error;
 
 /// A minute of a flooded cell has fewer runs.
 const UNANSWERED_RUNS: usize = 256;
+/// In an overload, a run's outcomes lie in several later ones, which the next run needs again.
+const AMENDING_RUNS: usize = 16;
 
 /// Reads a chain, and what its records say about earlier writes.
 pub(crate) struct Resolver {
@@ -52,7 +54,7 @@ impl Resolver {
     pub(crate) fn new(chain: Chain, runs: usize) -> Self {
         Self {
             chain: chain.keeping_runs(runs),
-            statements: RunCache::new(runs),
+            statements: RunCache::new(runs + AMENDING_RUNS),
             attempts: RunCache::new(runs + RUNS_BEFORE_MAX),
             unanswered: RunCache::new(UNANSWERED_RUNS),
             amending: Vec::new(),

@@ -328,7 +328,7 @@ impl Pages {
             gaps.push(Gap::Unsigned { from });
         }
         if filter.changes || !filter.admits_fate(Fate::Dropped) {
-            gaps.retain(|gap| !matches!(gap, Gap::Counted { .. }));
+            gaps.retain(|gap| !gap.is_of_drops());
         }
         Ok(Page {
             run,
@@ -365,6 +365,10 @@ impl Pages {
                 ),
                 Record::Refused { time, until, count, .. } if *kinds == Kinds::Writes => {
                     gaps.push(Gap::Counted { count, from: time, until });
+                    false
+                }
+                Record::Note { topic: Topic::TakenOver, .. } if *kinds == Kinds::Writes => {
+                    gaps.extend(Some(Gap::TakenOver).filter(|gap| !gaps.contains(gap)));
                     false
                 }
                 Record::Layout { names, deadline_us, .. } if *kinds == Kinds::Writes => {

@@ -13,7 +13,7 @@ use super::sight::{self, Sight};
 use super::slot::{Author, Cause};
 use crate::log::{Utc, csv_row, printable, spreadsheet_text};
 
-/// What `qgate state` says of a [`Point`]. `docs/internals/states.md` explains the fields.
+/// What `qgate state` says of a [`Point`]. `docs/reference/states.md` explains the fields.
 #[skip_serializing_none]
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Line {

@@ -120,6 +120,7 @@ impl Client {
             connection: 0,
             route: 0,
             outlasts_route: false,
+            is_awaited: false,
         };
         self.device.queue.clear_polls();
         self.device.push_poll(Clock::at(now()), &Timing::new(Duration::MAX), (unit, pdu), asker);

@@ -28,6 +28,9 @@ impl Egress {
         let turn = requester.origin.sequence;
         let reply = Message::PollReply { route, connection, turn, answer, worked_us, is_ignored };
         host.reply(self.cell, requester, &reply);
+        if let Some(peer) = requester.peer.filter(|_| asker.is_awaited) {
+            host.link_mut(peer).hurry();
+        }
     }
 
     /// Takes the answer that follows exception 5 back to where its request arrived, even a write's.
@@ -49,11 +52,12 @@ impl Egress {
         poll: RelayedPoll<'_>,
         outlasts_route: bool,
     ) {
-        let RelayedPoll { route, turn, connection, device, unit, pdu, .. } = poll;
+        let RelayedPoll { route, turn, connection, device, station, unit, is_awaited, pdu, .. } =
+            poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
-        let asker = Asker { requester, station: poll.station, connection, route, outlasts_route };
+        let asker = Asker { requester, station, connection, route, outlasts_route, is_awaited };
         match self.controllers.find(device, poll.slot) {
             _ if !consensus.is_open_in(consensus.term()) => {}
             None => self.reply_to_poll(host, asker, PollEnd::Lost, &[]),
@@ -76,13 +80,12 @@ impl Egress {
         {
             return self.reply_to_poll(host, asker, PollEnd::Lost, &[]);
         }
-        let until = match (host.instant(), host.timetable) {
-            (now, it) if it.is_in_force() => now + it.wait_for_sending(now, self.cell.id),
-            (now, _) => host.timing.polls_leave_at(now),
-        };
-        if let Some(refused) =
-            self.controllers[slot].push_poll_until(host.clock(), until, (unit, pdu.as_ref()), asker)
-        {
+        if let Some(refused) = self.controllers[slot].push_poll(
+            host.clock(),
+            &host.timing,
+            (unit, pdu.as_ref()),
+            asker,
+        ) {
             self.reply_to_poll(host, refused, PollEnd::Lost, &[]);
         }
     }

@@ -141,15 +141,7 @@ impl Egress {
         let (candidate, deadline) = self.admit(host, consensus, (&record, slot), proposal);
         let is_judged = !matches!(condition, Condition::Refused)
             && !matches!(deadline, Err(DropReason::Denied | DropReason::OutOfRange));
-        let mut not_before = now + Duration::from_micros(wait_us.into());
-        if host.timetable.is_in_force()
-            && slot.is_some_and(|it| self.controllers[it].config.max_in_flight > 1)
-        {
-            // It then shares its packet with the other nodes' writes, unless it's short of time.
-            let shared_at = now + host.timetable.wait_of_write(now, self.cell.id);
-            let latest = deadline.map_or(now, |it| it - host.timing.fair_chance());
-            not_before = not_before.max(shared_at.min(latest));
-        }
+        let not_before = now + Duration::from_micros(wait_us.into());
         let slot = slot.ok_or(DropReason::ControllerDown);
         let admitted = deadline.and_then(|deadline| {
             let controller = &self.controllers[slot?];

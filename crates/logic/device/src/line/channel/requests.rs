@@ -133,7 +133,7 @@ impl Channel {
 fn is_skipped(step: &mut Step<'_>, job: &Job) -> bool {
     let (now, profile) = (step.now, &mut *step.profile);
     let is_told_in_time =
-        profile.health.dead_unit_time.is_some_and(|it| it < profile.settings.timeout);
+        profile.health.dead_unit_time.is_some_and(|it| it < profile.timeout_of(job));
     let may_defer = matches!(job, Job::Poll(_)) && is_told_in_time && profile.has_ids();
     profile.units.backs_off(job.unit(), job.is_write(), now)
         || may_defer && profile.units.defer_try(job.unit(), job.pdu(), now)

@@ -306,7 +306,7 @@ impl DeviceConnection {
             transaction,
             bytes: start..self.stream.written + self.output.len() as u64,
             sent_at,
-            timeout_at: sent_at + profile.settings.timeout,
+            timeout_at: sent_at + profile.timeout_of(&job),
             turn: profile.probe.turn(),
             is_broadcast: profile.is_broadcast(job.unit()),
             circumstance: self.circumstance(sent_at, profile),

@@ -90,7 +90,7 @@ impl DeviceConnection {
 
     /// Learns all that a request's own answer shows about the connection and the device.
     pub(super) fn note_answer(&mut self, step: &mut Step<'_>, flight: &Flight, pdu: &[u8]) {
-        let (job, took) = (&flight.job, step.now.since(flight.sent_at));
+        let (job, mut took) = (&flight.job, step.now.since(flight.sent_at));
         let is_long = reply_length(job.pdu()).is_some_and(|usual| pdu.len() > usual);
         step.profile.is_steady &= pdu[0] == job.pdu()[0] && !is_long && took >= self.round_trip;
         self.count_reply(step);
@@ -102,6 +102,11 @@ impl DeviceConnection {
         }
         profile.units.note_answer(job.unit());
         if flight.arrival.stalled_at.is_none() && !flight.trail.is_delayed {
+            if profile.may_scan() && self.stream.socket == SocketId::WRITES {
+                took = profile.scan.note_answer(step.now, flight.sent_at, job.is_write());
+                step.device.queue.polls_wait_until =
+                    profile.scan.plan(&step.device.config.timing());
+            }
             profile.link.note_answer(took, job.is_write());
             let (was_slow, speed) = (profile.speed.is_slow(), &mut profile.speed);
             speed.note_answer(step.now, took, job.is_write());
@@ -141,7 +146,7 @@ impl DeviceConnection {
     /// Notes that a unit has held the line in vain, and says whether the line now backs off.
     pub(super) fn note_unit_failure(step: &mut Step<'_>, flight: &Flight) -> bool {
         let (now, job) = (step.now, &flight.job);
-        let waited = now.since(flight.sent_at).min(step.settings().timeout);
+        let waited = now.min(flight.timeout_at).since(flight.sent_at);
         let (queue, profile) = (&step.device.queue, &mut *step.profile);
         if !profile.settings.back_off_dead_units {
             return false;
@@ -152,8 +157,8 @@ impl DeviceConnection {
             mem::replace(&mut profile.units.expired_writes, queue.expired_writes)
                 < queue.expired_writes;
         if has_cost_a_write && !backs_off && matches!(job, Job::Poll(_)) {
-            profile.units.witness =
-                queue.expired_unit.filter(|&it| it != job.unit() && profile.may_witness(it));
+            profile.units.witness = (queue.last_expired.map(|it| it.0))
+                .filter(|&it| it != job.unit() && profile.may_witness(it));
         }
         backs_off
     }
@@ -266,6 +271,13 @@ impl DeviceConnection {
         profile.round_trips.note_answer(took, flight.arrival.stalled_at.is_some());
         self.round_trip = profile.ping_time();
         if exception == Some(Exception::GATEWAY_NO_ANSWER) {
+            // The gateway is well, and a second try would cost another unit a second write.
+            let has_cost = |(unit, at)| unit != job.unit() && at > flight.sent_at;
+            if profile.settings.back_off_dead_units
+                && step.device.queue.last_expired.is_some_and(has_cost)
+            {
+                profile.units.blame(job.unit());
+            }
             if took > COSTLY && Self::note_unit_failure(step, flight) {
                 step.note(Trouble::UnitDown(job.unit()));
             }

@@ -43,6 +43,7 @@ impl DeviceConnection {
             }
             _ => {}
         }
+        step.profile.units.has_timed_out |= matches!(flight.job, Job::Poll(_));
         let backs_off = Self::note_unit_failure(step, flight);
         let is_ignored = matches!(flight.job, Job::Poll(_))
             && step.settings().back_off_dead_units

@@ -6,6 +6,7 @@ mod debts;
 mod link;
 mod probe;
 mod reuse;
+mod scan;
 mod shapes;
 mod slow_commands;
 mod speed;
@@ -28,6 +29,7 @@ pub(crate) use self::link::RoundTrips;
 use self::probe::probe_unlike;
 pub(crate) use self::probe::{Lead, Probe};
 pub(crate) use self::reuse::Reuse;
+use self::scan::Scan;
 pub(crate) use self::shapes::{Fit, Shapes};
 pub(crate) use self::slow_commands::SlowCommands;
 pub(crate) use self::speed::Speed;
@@ -35,10 +37,12 @@ pub(crate) use self::units::Units;
 use crate::line::codec::Codec;
 use crate::line::flight::Job;
 use crate::line::health::Diagnostics;
-use crate::line::timing::{ACK_DELAY_MAX, SILENCES_MAX};
+use crate::line::timing::{ACK_DELAY_MAX, READ_LIFE_MAX, SILENCES_MAX};
 
 /// How many broadcasts may await their acknowledgement on a Modbus TCP connection.
 pub(crate) const BROADCASTS_MAX: usize = 12;
+/// Long enough for mbusd, which tries a unit four times for half a second.
+const GATEWAY_WAIT_USUAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Profile {
@@ -47,6 +51,7 @@ pub(crate) struct Profile {
     pub(crate) link: Link,
     pub(crate) probe: Probe,
     pub(crate) reuse: Reuse,
+    pub(crate) scan: Scan,
     pub(crate) speed: Speed,
     pub(crate) units: Units,
     /// Ids go on across connections, since a device may deliver a late reply on the next one.
@@ -201,6 +206,32 @@ impl Profile {
     /// By UDP, more sockets would only give one server several requests at once.
     pub(crate) fn takes_further_connections(&self) -> bool {
         crate::allows_further_connections(&self.settings) && !self.speaks_udp()
+    }
+
+    /// How long to wait for the answer to `job`. Until a gateway has given up on a dead unit, it would
+    /// keep the next write, and run it late. So a read waits for that, if it is to be expected.
+    pub(crate) fn timeout_of(&self, job: &Job) -> Duration {
+        let Controller { timeout, gateway, max_in_flight, .. } = self.settings;
+        let wait = match self.health.dead_unit_time {
+            Some(time) => time * 3 / 2,
+            None if gateway && !self.units.has_timed_out => (3 * timeout).min(GATEWAY_WAIT_USUAL),
+            None => return timeout,
+        };
+        let may_find_it_dead =
+            matches!(job, Job::Poll(_)) || job.is_probe() && self.units.is_failing(job.unit());
+        match may_find_it_dead && max_in_flight == 1 && self.takes_further_connections() {
+            true => timeout.max(wait.min(READ_LIFE_MAX)),
+            false => timeout,
+        }
+    }
+
+    /// Whether a write waits out each poll, at what may be a controller with a scan.
+    pub(crate) fn may_scan(&self) -> bool {
+        self.speed.is_slow()
+            && self.settings.max_in_flight == 1
+            && !self.settings.gateway
+            && self.takes_further_connections()
+            && !self.is_single_use()
     }
 
     /// Whether a probe can show that a further connection is served, and leave it of use.

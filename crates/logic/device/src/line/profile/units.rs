@@ -35,6 +35,8 @@ pub(crate) struct Units {
     pub(crate) witness: Option<u8>,
     /// How many writes had expired by the last failure.
     pub(crate) expired_writes: u64,
+    /// A poll has had neither an answer nor a gateway's exception.
+    pub(crate) has_timed_out: bool,
     /// The unit that answered most recently.
     pub(crate) last_heard: Option<u8>,
 }
@@ -218,6 +220,13 @@ impl Units {
         self.answers +=
             u64::from(std::mem::replace(&mut self.expired_writes, expired_writes) < expired_writes);
         self.note_failure(unit, false, now, waited);
+    }
+
+    /// Has the next failure of `unit` count, although no other unit has answered since its last.
+    pub(crate) fn blame(&mut self, unit: u8) {
+        let first = Failing { answers_at_failure: self.answers, ..Failing::default() };
+        self.failing.entry(unit).or_insert(first);
+        self.answers += 1;
     }
 
     /// Notes that a request held the line for `waited` in vain, and says whether that starts or

@@ -63,35 +63,69 @@ fn a_hang_up_is_an_ordinary_close_and_leaves_the_shared_port_free() {
     }
 }
 
+/// Bug 3162.
 #[test]
 #[ignore = "needs root, ip and nft"]
 fn a_killed_node_s_connection_is_closed_in_the_ordinary_way() {
-    let (node, controller) = Host::pair();
-    let (device, endings) = controller.run(telling_of_resets);
-    node.run(|| {
-        for _ in 0..2 {
-            let mut rig = Rig::new(device.address, |_| {});
-            assert_eq!(rig.write(1), Fate::Answered);
-            drop(rig);
-            assert!(!was_reset(&endings));
-        }
-    });
+    for (is_shared, stack) in [(false, ":"), (true, ":"), (true, NO_TIMESTAMPS)] {
+        let (node, controller) = Host::pair();
+        controller.sh(stack);
+        node.sh(&format!("{HOLD_SOURCE}; ip address add 10.0.0.9 dev lo"));
+        let (device, endings) = controller.run(telling_of_resets);
+        node.run(|| {
+            for _ in 0..3 {
+                let mut rig = Rig::new(device.address, |_| {});
+                rig.queue.source = is_shared.then(|| WriteSource::Shared(SOURCE.parse().unwrap()));
+                assert_eq!(rig.write(1), Fate::Answered);
+                drop(rig);
+                let must_reset = is_shared && !qgate_address::can_free_ports();
+                assert_eq!(was_reset(&endings), must_reset, "{is_shared}, {stack}");
+            }
+        });
+    }
 }
 
 /// The answer to a FIN may go to the successor, and the kernel would then keep the port for seconds.
 #[test]
 #[ignore = "needs root, ip and nft"]
-fn a_killed_node_leaves_the_shared_port_free_though_it_hears_no_more_from_the_device() {
+fn a_killed_node_s_next_process_gets_the_shared_port_though_the_close_is_unanswered() {
     let (node, controller) = Host::pair();
     node.sh(&format!("{HOLD_SOURCE}; ip address add 10.0.0.9 dev lo"));
     let (device, _endings) = controller.run(telling_of_resets);
+    controller.lose("tcp flags & fin == fin");
+    node.run(|| {
+        for _ in 0..2 {
+            let mut rig = Rig::new(device.address, |_| {});
+            rig.queue.source = Some(WriteSource::Shared(SOURCE.parse().unwrap()));
+            assert_eq!(rig.write(1), Fate::Answered);
+            assert_eq!(rig.report().diagnosis, None);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_kill_leaves_no_device_that_closes_its_connections_in_time_wait() {
+    let (node, controller) = Host::pair();
+    node.sh(&format!("{HOLD_SOURCE}; ip address add 10.0.0.9 dev lo"));
+    let (sender, streams) = channel();
+    let device = controller.run(|| {
+        Device::at("10.0.0.2:502", move |peer| {
+            _ = sender.send(peer.stream.try_clone().unwrap());
+            peer.behave();
+        })
+    });
+    let streams = Mutex::new(streams);
+    let close = || streams.lock().recv().unwrap().shutdown(std::net::Shutdown::Write).unwrap();
     node.run(|| {
         let mut rig = Rig::new(device.address, |_| {});
         rig.queue.source = Some(WriteSource::Shared(SOURCE.parse().unwrap()));
         assert_eq!(rig.write(1), Fate::Answered);
-        node.lose("meta l4proto tcp");
+        close();
+        rig.run_until(|rig| rig.report().connects == 2);
+        close();
     });
-    assert_eq!(node.sh("ss -Htan"), "");
+    assert_eq!(controller.sh("ss -Htn state time-wait"), "");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod deadlines;
 mod device;
 mod failover;
 mod ignored;
+mod late_polls;
 mod late_replies;
 mod lengths;
 mod loss;

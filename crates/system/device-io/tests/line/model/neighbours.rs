@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qgate_cell::Timing;
 use qgate_chain::DropReason;
+use qgate_device::{Clock, Quorum};
 
-use super::clock::sleep;
+use super::clock::{now, sleep};
 use super::device::Device;
 use super::{Rig, TIMEOUT};
-use crate::rig::{Dispatch, Fate, MS, Order};
+use crate::rig::{AMPLE, Dispatch, Fate, MS, Order};
 
 #[derive(Clone, Copy, Debug)]
 enum Reaction {
@@ -161,4 +163,81 @@ fn a_dead_unit_is_tried_between_the_writes_and_is_found_when_it_is_back() {
     assert!(device.log.all().iter().filter(|it| it.unit == 2).count() > 4);
     is_back.set(true);
     assert!((0..20).any(|_| round(&mut rig).0 == Fate::Answered));
+}
+
+/// It gives exception 11 for any unit but the first after twice the line's timeout, or nothing.
+fn patient_gateway(gives_exception: bool) -> Device {
+    Device::on_request(async move |peer, request| {
+        if request.unit == 1 {
+            peer.answer(&request);
+        } else if gives_exception {
+            sleep(2 * TIMEOUT + 20 * MS).await;
+            peer.answer_with(&request, &[request.pdu[0] | 0x80, 11]);
+        }
+    })
+}
+
+/// Bug 3160.
+#[test]
+fn no_write_lies_in_a_gateway_that_waits_longer_for_a_dead_unit_than_the_line_would() {
+    for (is_declared, delay) in [true, false].into_iter().flat_map(|it| [(it, 380), (it, 500)]) {
+        let device = patient_gateway(true);
+        let mut rig = Rig::new(device.address, |it| it.gateway = is_declared);
+        if !is_declared {
+            assert_eq!([rig.read(3), rig.read(3)], [Fate::Silence, Fate::Silence]);
+            rig.run_for(4 * TIMEOUT);
+        }
+        assert_eq!(rig.write(1), Fate::Answered);
+        let poll = rig.queue_poll(2, 1);
+        rig.run_for(delay * MS);
+        let write = rig.queue_write(1, 45 * MS);
+        assert!(matches!(rig.fate(&write), Fate::NotSent(_)), "it ran late");
+        assert_eq!(rig.fate(&poll), Fate::AnsweredWith(vec![0x83, 11]));
+    }
+}
+
+#[test]
+fn a_gateway_that_gives_no_exception_is_waited_for_only_once() {
+    let device = patient_gateway(false);
+    let mut rig = Rig::new(device.address, |it| it.gateway = true);
+    for (unit, timeouts) in [(2, 3), (3, 1), (4, 1)] {
+        let start = now();
+        assert_eq!([rig.read(unit), rig.read(1)], [Fate::Silence, Fate::Answered]);
+        assert!(now() < start + timeouts * TIMEOUT + 10 * MS);
+    }
+}
+
+#[test]
+fn a_dead_unit_that_has_cost_a_write_gets_no_second_try_at_once() {
+    for (is_written, tries) in [(true, 1), (false, 2)] {
+        let device = patient_gateway(true);
+        let mut rig = Rig::new(device.address, |it| it.gateway = true);
+        assert_eq!(rig.write(1), Fate::Answered);
+        let poll = rig.queue_poll(2, 1);
+        rig.run_for(10 * MS);
+        if is_written {
+            rig.queue_write(1, 45 * MS);
+            rig.run_for(50 * MS);
+            // A cell sweeps it up so.
+            let quorum = Quorum { committed: u64::MAX, links: &[], timing: Timing::new(AMPLE) };
+            assert!(rig.device.pop_expired_write(Clock::at(now()), quorum).is_some());
+        }
+        assert_eq!(
+            [rig.fate(&poll), rig.read(2)],
+            [(); 2].map(|()| Fate::AnsweredWith(vec![0x83, 11]))
+        );
+        assert_eq!(device.log.all().iter().filter(|it| it.unit == 2).count(), tries);
+    }
+}
+
+#[test]
+// Open bug 3161.
+#[should_panic(expected = "a write was lost")]
+fn a_write_outlasts_the_try_of_a_dead_unit() {
+    let device = patient_gateway(true);
+    let mut rig = Rig::new(device.address, |it| it.gateway = true);
+    rig.queue_poll(2, 1);
+    rig.run_for(10 * MS);
+    let write = rig.queue_write(1, 225 * MS);
+    assert!(rig.fate(&write) == Fate::Answered, "a write was lost");
 }

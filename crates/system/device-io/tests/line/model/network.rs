@@ -70,6 +70,10 @@ pub(super) fn listen(address: SocketAddr, accept: impl FnMut(Stream) + 'static) 
     LISTENERS.with_borrow_mut(|listeners| listeners.insert(address, Box::new(accept)));
 }
 
+pub(super) fn stop_listening(address: SocketAddr) {
+    LISTENERS.with_borrow_mut(|listeners| listeners.remove(&address));
+}
+
 impl Stream {
     pub(super) fn is_readable(&self) -> bool {
         !self.0.borrow().to_device.is_empty() || !self.is_open()
@@ -185,7 +189,11 @@ impl Sockets for Memory {
         self.open[&socket.0].as_ref().map(|_| true).ok_or(ErrorKind::ConnectionRefused.into())
     }
 
-    fn is_current(&self, _: SocketId) -> bool {
+    fn is_current(&self, socket: SocketId) -> bool {
+        assert!(
+            self.open.contains_key(&socket.0),
+            "a line uses only the sockets that it has dialled"
+        );
         true
     }
 

@@ -100,6 +100,8 @@ fn poll_until(rig: &mut Rig, end: Instant) {
 /// What becomes of a write that comes just after a screen's poll.
 fn write_behind_a_poll(rig: &mut Rig) -> Fate {
     assert_eq!(rig.read(WATCHED), Fate::Answered);
+    // Just after an answer, the poll would wait for the end of the scan.
+    rig.run_for(SCAN);
     let poll = rig.queue_poll(WATCHED, 1);
     rig.run_for(MS);
     let write = rig.queue_write(1, 45 * MS);
@@ -329,6 +331,7 @@ fn a_write_that_its_station_has_sent_behind_a_poll_follows_that_at_once_if_the_d
         rig.queue.has_writers = true;
         poll_until(&mut rig, now() + 45 * SCAN);
         assert_eq!(rig.write(1), Fate::Answered);
+        rig.run_for(SCAN);
         let poll = rig.queue_poll(1, 1);
         rig.run_for(MS);
         let write = rig.queue_write(1, 45 * MS);

@@ -1,12 +1,15 @@
 //! A steady line skips all the code for faults and quirks, so whatever needs that must end its steadiness.
 
+use qgate_cell::WriteSource;
 use qgate_config::Controller;
+use qgate_device::Demand;
 
 use super::Rig;
 use super::clock::sleep;
 use super::device::Device;
+use super::network::stop_listening;
 use crate::requests::answer_to;
-use crate::rig::{AMPLE, Fate, MS};
+use crate::rig::{AMPLE, Dispatch, Fate, MS};
 
 /// One that has had so many ordinary answers that nothing about its device is in doubt.
 fn steady(device: &Device, adjust: impl FnOnce(&mut Controller)) -> Rig {
@@ -57,4 +60,17 @@ fn a_node_that_no_longer_wants_the_line_closes_it() {
     rig.run_for(MS);
     rig.queue.wanted = true;
     assert_eq!((rig.write(1), rig.report().connects), (Fate::Answered, 2));
+}
+
+/// Bug 3120.
+#[test]
+fn a_line_that_is_between_two_handshakes_when_its_source_changes_is_not_steady() {
+    let device = Device::on_request(async |peer, request| peer.answer(&request));
+    let mut rig = steady(&device, |_| {});
+    stop_listening(device.address);
+    rig.queue.waiting.push_back(Dispatch::Demand(Demand::Reconnect));
+    rig.queue.source = Some(WriteSource::Shared(([10, 0, 2, 100], 40_000).into()));
+    rig.run_until(|rig| rig.report().failing_for.is_some());
+    rig.queue.source = Some(WriteSource::Pending);
+    rig.run_until(|rig| rig.queue.reached == Some(false));
 }

@@ -35,7 +35,8 @@ impl Loop for Fake {
     fn turn(&mut self, _: &ThreadAccount) -> Result<Turned, Error> {
         let timeout = std::mem::take(&mut self.has_slept).then_some(Duration::ZERO);
         self.poll.poll(&mut Events::with_capacity(1), timeout)?;
-        for order in self.orders.try_iter() {
+        // One in each turn, so that an order sees what the one before it has led to.
+        if let Ok(order) = self.orders.try_recv() {
             self.order = order;
             _ = self.replies.send(thread::current().id());
         }

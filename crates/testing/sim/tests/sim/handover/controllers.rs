@@ -1,6 +1,6 @@
 //! A controller's connection goes along when the lead moves by plan, and only then.
 
-use qgate_sim::{Fault, Moment, Parting, Settings, World, ms, us};
+use qgate_sim::{Fault, Moment, NODES, Parting, Settings, World, ms, us};
 
 use crate::{A, B, C, FOR_GOOD, forwards, lost_writes, passes, plant};
 
@@ -33,6 +33,31 @@ fn it_lasts_through_a_rolling_restart_under_load() {
         assert!(leaders.iter().filter(|&&it| it).count() > 1);
         let history = passes(world);
         assert!(lacks_ids || lost_writes(&history, usize::MAX).is_empty(), "seed {seed}");
+    }
+}
+
+/// Bug 2882. The nodes that have led without the controller hold that against themselves for a minute.
+#[test]
+fn it_lasts_through_a_stop_soon_after_an_outage_of_the_controller() {
+    for (follower, delay) in [1, 2].into_iter().flat_map(|it| (0..12).map(move |at| (it, at))) {
+        let (mut world, _) = cell(Settings::default(), 0);
+        NODES.into_iter().for_each(|it| world.inject(Fault::CutController(it, 0), ms(3_000)));
+        for _ in 0..3 {
+            world.run_for(ms(800));
+            world.inject(Fault::Pause(world.leader(0).unwrap(), Moment::Now), ms(100));
+        }
+        world.run_for(ms(11_000));
+        assert!(forwards(&mut world, C));
+        world.run_for(ms(100));
+        let (leader, connection) = (world.leader(0).unwrap(), world.shared_connection(0));
+        assert!(NODES.into_iter().any(|it| !world.status(it, 0).unwrap().unreached.is_empty()));
+        world.inject(Fault::Shutdown(leader), FOR_GOOD);
+        // The third node's trial can then pass before the successor has adopted the connection.
+        world.run_for(us(250 * delay));
+        world.inject(Fault::Pause((leader + follower) % 3, Moment::Now), ms(4));
+        world.run_for(ms(1_000));
+        assert_eq!(world.shared_connection(0), connection, "{follower} after {delay}");
+        passes(world);
     }
 }
 

@@ -47,11 +47,16 @@ pub(super) fn label(
     let next = block_of(first) + BLOCK_RECORDS;
     let next = resolver.chain.runs(next..next + 1).next().map(|it| resolver.attempts(it));
     let (runs, next) = (with_earlier(resolver, first)?, next.transpose()?);
+    // After an overload, a minute has far more unanswered commands than a page has lines.
+    let wanted = entries.iter().filter_map(|entry| entry.write());
+    let wanted = HashSet::from_iter(wanted.map(|write| Command::of(&write)));
     let (mut unanswered, mut series) = (HashSet::default(), HashMap::<Command, Series>::default());
     for (place, run) in runs.iter().enumerate() {
         for &Attempt { index, command, .. } in run.unanswered.iter().map(|&it| &run.writes[it]) {
             let mut later = runs[place + 1..].iter().chain(&next);
-            if !later.any(|it| it.answered_earlier.binary_search(&index).is_ok()) {
+            if wanted.contains(&command)
+                && !later.any(|it| it.answered_earlier.binary_search(&index).is_ok())
+            {
                 unanswered.insert(index);
                 series.entry(command).or_default();
             }

@@ -98,6 +98,8 @@ impl Floating {
             Noting::Next(it) => {
                 !it.sent.is_empty() || it.reading.is_some_and(|it| !it.bytes.is_empty())
             }
+            // The station may see more at any moment.
+            Noting::Last => true,
             _ => false,
         };
         let (now, priority) =

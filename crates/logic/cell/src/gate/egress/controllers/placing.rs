@@ -22,7 +22,10 @@ impl Controllers {
         is_barred: bool,
     ) {
         let now = host.instant();
-        let has_quorum = consensus.present(host).next().is_some();
+        // A controller that fell silent along with the peers may have been cut off from them too.
+        let is_in_touch = consensus.present(host).any(|(peer, _)| {
+            host.link(consensus.peer_id(peer)).liveness.is_unbroken(now, &host.timing)
+        });
         let all_are_alive = PEERS.into_iter().all(|peer| consensus.is_alive(host, peer));
         let leader_lacks = leader_lacks(host, consensus);
         for (slot, it) in self.slots.iter_mut().enumerate() {
@@ -38,7 +41,7 @@ impl Controllers {
             let may_connect = it.is_wanted || !it.holds.awaits_peer(now, &it.config);
             let is_needed = if consensus.is_leader() {
                 it.note_lead(consensus.term());
-                if has_quorum {
+                if is_in_touch {
                     it.reach.lead(now);
                 }
                 may_connect || !all_are_alive

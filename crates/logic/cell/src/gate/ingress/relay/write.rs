@@ -107,7 +107,7 @@ impl StationWrite {
             body: encode(buffer, &record),
             deadline: Deadline { cutoff, arrival: write.came_at, reason: DropReason::NoQuorum },
             condition: way.epoch.map_or(Condition::None, |epoch| Condition::Floating { epoch }),
-            noted_in: write.noted.and(way.epoch),
+            noted_in: way.epoch.filter(|_| write.is_noted),
             not_before: Instant(0),
             taken_in_time_at: None,
             slot,
