@@ -8,17 +8,17 @@ use serde::{Deserialize, Serialize};
 use crate::record::Record;
 use crate::topic::Topic;
 
-/// The lowest level that this program speaks. Each chain begins at it.
+/// The lowest level that this program speaks.
 pub const OLDEST: u16 = 7;
 
 /// This program's own level.
-#[cfg(not(feature = "next-level"))]
+#[cfg(not(feature = "earlier-level"))]
 pub fn newest() -> u16 {
     crate::FORMAT_VERSION
 }
 
-#[cfg(feature = "next-level")]
-pub use crate::next_level::newest;
+#[cfg(feature = "earlier-level")]
+pub use crate::earlier_level::newest;
 
 /// The levels that a node speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use crate::topic::Topic;
 use crate::write::{Write, WriteVersion};
 
 /// The newest record format. Each format has all the records of those before it.
-pub const FORMAT_VERSION: u16 = 7;
+pub const FORMAT_VERSION: u16 = 8;
 /// No body is longer.
 pub const BODY_BYTES_MAX: usize = 4096;
 /// No name of a cell, node or controller is longer.
@@ -332,6 +332,10 @@ impl<'a> Record<'a> {
         };
         if let Some(level) = level::raised_by(&record).filter(|&it| it > level::newest()) {
             return Err(DecodeError::Newer(level));
+        }
+        #[cfg(feature = "earlier-level")]
+        if record.version() > level::newest() {
+            return Err(DecodeError::Invalid("kind"));
         }
         if reader.0.is_empty() { Ok(record) } else { Err(DecodeError::Surplus) }
     }

@@ -51,9 +51,6 @@ pub enum Topic {
     /// A node read a write, and lost its connection to another, which had not logged it. The note
     /// has the write's time, and the text quotes it.
     TakenOver = 21,
-    /// A leader has begun a term at the [level that only tests have](crate::next_level).
-    #[cfg(feature = "next-level")]
-    NextLevel = 255,
 }
 
 impl Topic {
@@ -84,18 +81,12 @@ impl Topic {
     ];
 
     pub(crate) fn decode(number: u8) -> Result<Self, DecodeError> {
-        #[cfg(feature = "next-level")]
-        if number == Self::NextLevel as u8 && crate::level::newest() >= Self::NextLevel.version() {
-            return Ok(Self::NextLevel);
-        }
         Self::ALL.get(usize::from(number)).copied().ok_or(DecodeError::Invalid("topic"))
     }
 
     /// The word in logs.
     pub fn name(self) -> &'static str {
         match self {
-            #[cfg(feature = "next-level")]
-            Self::NextLevel => "next_level",
             Self::Started => "started",
             Self::Recovered => "recovered",
             Self::PlantChanged => "plant_changed",
@@ -124,9 +115,8 @@ impl Topic {
     /// The lowest record format that has this topic.
     pub fn version(self) -> u16 {
         match self {
-            #[cfg(feature = "next-level")]
-            Self::NextLevel => crate::next_level::LEVEL,
-            Self::Idle | Self::Exception5 | Self::Setpoints | Self::TakenOver => 7,
+            Self::TakenOver => 8,
+            Self::Idle | Self::Exception5 | Self::Setpoints => 7,
             Self::Unguarded | Self::Guarded | Self::Upgraded => 6,
             Self::SignInRefused | Self::Pruned | Self::PollDenied => 5,
             Self::Reader | Self::Released | Self::Resumed => 3,

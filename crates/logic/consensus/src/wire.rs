@@ -96,10 +96,6 @@ pub enum LogMessage<'a> {
     Sealed,
     /// The first `len` records match the leader's, and are flushed.
     Ack { term: u64, len: u64 },
-    /// Answers each status, at the level that only tests have. It stays last, so that the others have
-    /// the same numbers in every build.
-    #[cfg(feature = "next-level")]
-    NextLevel,
 }
 
 /// A run of one cell's records.

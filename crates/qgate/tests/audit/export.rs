@@ -146,8 +146,12 @@ fn catches_every_edit(site: &Site, check: impl Fn() -> Output) {
 
 #[test]
 fn an_export_names_a_format_that_readers_of_older_records_refuse() {
-    let export = Site::honest(&["a"], &traffic(1)).qgate("export plant a --cell paint");
-    export.expect(0, "{\"format\":\"qgate export 7\"");
+    for version in [7, 8] {
+        let mut bodies = traffic(1);
+        bodies[0] = qgate_chain::Record::Genesis { version, cell: "paint" }.to_body();
+        let export = Site::honest(&["a"], &bodies).qgate("export plant a --cell paint");
+        export.expect(0, &format!("{{\"format\":\"qgate export {version}\""));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use qgate_chain::next_level;
+use qgate_chain::earlier_level;
 use qgate_modbus::Frame;
 
 use crate::addresses::{FLOATING, GATE, addressed, attach, holder, retrofit};
@@ -45,10 +45,11 @@ fn busy_stations_notice_nothing_of_a_rolling_restart() {
 fn nor_of_an_upgrade_and_the_way_back() {
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
-    restart_under_load(addressed(lan, device.address), &device, |rig| {
-        let released = rig.program.clone();
-        let next = [vec!["env".into(), format!("{}=1", next_level::VARIABLE)], released.clone()];
-        for program in [next.concat(), released] {
+    let mut rig = addressed(lan, device.address);
+    rig.program.splice(..0, ["env".into(), format!("{}=1", earlier_level::VARIABLE)]);
+    restart_under_load(rig, &device, |rig| {
+        let earlier = rig.program.clone();
+        for program in [earlier[2..].to_vec(), earlier] {
             rig.program = program;
             (0..3).for_each(|node| restart(rig, node));
         }

@@ -1,4 +1,4 @@
-//! Patching, upgrading and going back, with the next level that only test builds have.
+//! Patching, upgrading and going back, with a test build that acts as the earlier program.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -8,17 +8,28 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use qgate_cell::Phase;
-use qgate_chain::next_level::{LEVEL, VARIABLE};
+use qgate_chain::FORMAT_VERSION as LEVEL;
+use qgate_chain::earlier_level::VARIABLE;
 
 use crate::office::{Office, Ran};
 use crate::rig::{QGATE, Running, eventually};
 
-const NEXT: bool = true;
-const RELEASED: bool = false;
+const NEW: bool = true;
+const EARLIER: bool = false;
 
 impl Office {
-    /// Stops a node, and starts it on the next program or the released one.
-    fn restart_on(&mut self, node: usize, is_next: bool) -> UnixDatagram {
+    /// A plant that the earlier program has begun.
+    fn start_earlier() -> Self {
+        let mut office = Self::plan("--cells 1 --controllers 1", |_| {});
+        (0..3).for_each(|node| office.restart_and_wait(node, EARLIER));
+        office.qgate("status plant.toml");
+        office.rig.cluster.wait_until_ready().unwrap();
+        office.write_through_each_node(0);
+        office
+    }
+
+    /// Stops a node, and starts it on the new program or the earlier one.
+    fn restart_on(&mut self, node: usize, is_new: bool) -> UnixDatagram {
         let path = self.folder.join("notify");
         _ = fs::remove_file(&path);
         let manager = UnixDatagram::bind(&path).unwrap();
@@ -27,24 +38,24 @@ impl Office {
         node.stop().unwrap();
         node.environment.retain(|(name, _)| ![VARIABLE, "NOTIFY_SOCKET"].contains(name));
         node.environment.push(("NOTIFY_SOCKET", path.into()));
-        node.environment.extend(is_next.then(|| (VARIABLE, "1".into())));
+        node.environment.extend((!is_new).then(|| (VARIABLE, "1".into())));
         node.start().unwrap();
         manager
     }
 
     /// The same, and waits as `systemctl restart` does.
-    fn restart_and_wait(&mut self, node: usize, is_next: bool) {
-        await_news(&self.restart_on(node, is_next), "READY=1");
+    fn restart_and_wait(&mut self, node: usize, is_new: bool) {
+        await_news(&self.restart_on(node, is_new), "READY=1");
     }
 
-    fn next_program(&self, words: &str) -> Ran {
+    fn earlier_program(&self, words: &str) -> Ran {
         Ran::of(self.command(words).env(VARIABLE, "1"))
     }
 
     /// Waits until a command exits with `code` and prints `words`.
     fn await_answer(&self, command: &str, code: i32, words: &str) {
         eventually(|| {
-            let ran = self.next_program(command);
+            let ran = self.qgate(command);
             (ran.code == code && ran.out.contains(words)).then_some(()).ok_or(format!("{ran:?}"))
         });
     }
@@ -54,7 +65,7 @@ impl Office {
     }
 
     /// Runs the manual's loop, and does what its `ssh` asks for.
-    fn patch_by_the_manual(&mut self, is_next: bool) {
+    fn patch_by_the_manual(&mut self, is_new: bool) {
         let manual = include_str!("../../../../docs/changes.md");
         let (_, section) = manual.split_once("## Patching").unwrap();
         let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
@@ -72,7 +83,7 @@ impl Office {
             refusals += u32::from(line.contains("must not stop"));
             assert!(refusals < 60, "{line}");
             let Some((_, name)) = line.split_once("systemctl restart qgate@") else { continue };
-            self.restart_and_wait(names.iter().position(|it| it == name).unwrap(), is_next);
+            self.restart_and_wait(names.iter().position(|it| it == name).unwrap(), is_new);
             let value = self.rig.devices[0].values().len() as u16;
             self.write_through_each_node(value);
             restarted.push(name.to_owned());
@@ -93,29 +104,29 @@ fn await_news(manager: &UnixDatagram, words: &str) -> String {
 }
 
 #[test]
-fn the_manuals_loop_takes_a_hall_to_the_next_program_and_back() {
-    let mut office = Office::start(|_| {});
-    office.patch_by_the_manual(NEXT);
+fn the_manuals_loop_takes_a_hall_to_the_new_program_and_back() {
+    let mut office = Office::start_earlier();
+    office.patch_by_the_manual(NEW);
     office.await_answer("upgrade plant.toml", 0, "can still be put back");
-    office.patch_by_the_manual(RELEASED);
-    assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..18));
+    office.patch_by_the_manual(EARLIER);
+    assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..21));
     let folders = String::from_iter((0..3).map(|node| format!(" data/{}", office.name(node))));
     office.await_end(&format!("verify plant.toml{folders}"), 0, "Intact");
 }
 
 #[test]
 fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
-    let mut office = Office::start(|_| {});
+    let mut office = Office::start_earlier();
     let (last, data) = (office.name(2), office.rig.cluster.nodes[2].data.clone());
-    (0..2).for_each(|node| office.restart_and_wait(node, NEXT));
+    (0..2).for_each(|node| office.restart_and_wait(node, NEW));
     office.await_answer("upgrade plant.toml --confirm", 1, &format!("Upgrade {last} before"));
     assert!(office.rig.cluster.nodes.iter().all(|node| !node.data.join("level").exists()));
 
-    office.restart_and_wait(2, NEXT);
+    office.restart_and_wait(2, NEW);
     office.await_answer("upgrade plant.toml --confirm --reason MOC-7", 0, "nothing is left");
-    office.write_through_each_node(0);
+    office.write_through_each_node(3);
     let events = format!("log data/{last} --events");
-    for words in ["admin confirmed level 8: MOC-7", "next_level"] {
+    for words in ["admin confirmed level 8: MOC-7", "upgraded"] {
         office.await_answer(&events, 0, words);
     }
     let first = office.name(0);
@@ -125,10 +136,10 @@ fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
     let copy = format!("cp -rT data/{first}/history shelf");
     office.shell(&format!("({copy} || {copy}) && cp data/{first}/level shelf"));
     for place in [&format!("data/{first}"), "shelf"] {
-        office.qgate(&format!("verify plant.toml {place}")).ends(2, "level 8 for good");
+        office.earlier_program(&format!("verify plant.toml {place}")).ends(2, "level 8 for good");
     }
 
-    office.restart_on(2, RELEASED);
+    office.restart_on(2, EARLIER);
     eventually(|| match office.rig.cluster.nodes[2].ensure_alive() {
         Err(error) if error.to_string().contains("upgraded to level 8 for good") => Ok(()),
         other => Err(format!("{other:?}")),
@@ -137,15 +148,32 @@ fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
     // A new machine from an old image is refused, and harms nobody.
     office.rig.cluster.nodes[2].kill();
     fs::remove_dir_all(&data).unwrap();
-    office.restart_on(2, RELEASED);
+    office.restart_on(2, EARLIER);
     office.await_answer("upgrade plant.toml", 0, "the old program is refused");
     office.await_answer("status plant.toml", 0, "older version of qgate");
-    office.rig.station(0, 0).set(3);
+    office.rig.station(0, 0).set(6);
 
-    office.restart_and_wait(2, NEXT);
+    office.restart_and_wait(2, NEW);
     office.rig.await_snapshot(2, |it| it.levels.is_some_and(|it| it.confirmed == LEVEL));
-    office.write_through_each_node(4);
-    assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..7));
+    office.write_through_each_node(7);
+    assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_new_plant_needs_no_confirming() {
+    let office = Office::start(|_| {});
+    office.await_answer("upgrade plant.toml", 0, "nothing is left");
+}
+
+#[test]
+fn a_node_on_a_new_disk_leaves_the_way_back_open() {
+    let mut office = Office::start_earlier();
+    office.rig.cluster.nodes[2].kill();
+    fs::remove_dir_all(&office.rig.cluster.nodes[2].data).unwrap();
+    office.restart_and_wait(2, NEW);
+    office.write_through_each_node(3);
+    office.restart_and_wait(2, EARLIER);
+    office.write_through_each_node(6);
 }
 
 #[test]
@@ -162,7 +190,7 @@ fn a_rebooted_node_is_ready_only_once_it_has_caught_up_and_no_other_can_stop_bef
 
     office.rig.cluster.nodes[1].stop().unwrap();
     office.rig.cluster.nodes[1].lose_memo().unwrap();
-    let manager = office.restart_on(1, RELEASED);
+    let manager = office.restart_on(1, NEW);
     let news = await_news(&manager, "STATUS=catching up");
     office.rig.await_snapshot(1, |it| it.cells[0].status.phase == Phase::Recovering);
     office.await_answer(&can_stop(&c), 1, "must not stop");
@@ -192,5 +220,5 @@ fn the_first_init_asks_whether_two_nodes_should_go_on_after_a_power_cut() {
 
 #[test]
 fn the_first_node_of_a_new_plant_is_ready_without_its_peers() {
-    Office::plan("--cells 1 --controllers 1", |_| {}).restart_and_wait(0, RELEASED);
+    Office::plan("--cells 1 --controllers 1", |_| {}).restart_and_wait(0, NEW);
 }

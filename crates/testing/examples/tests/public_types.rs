@@ -24,11 +24,13 @@ fn records_keep_their_bytes() {
 
 #[test]
 fn summaries_keep_their_bytes() {
-    freeze("summary", |mut bytes| {
-        let (summary, mut bytes) = (Summary::decode(FORMAT_VERSION, &mut bytes)?, Vec::new());
-        summary.encode(&mut bytes);
-        Some(Example { bytes, text: format!("{summary:?}") })
-    });
+    for (name, version) in [("summary", 7), ("summary-8", FORMAT_VERSION)] {
+        freeze(name, |mut bytes| {
+            let (summary, mut bytes) = (Summary::decode(version, &mut bytes)?, Vec::new());
+            summary.encode(&mut bytes);
+            Some(Example { bytes, text: format!("{summary:?}") })
+        });
+    }
 }
 
 #[test]

@@ -92,9 +92,8 @@ pub(crate) enum Action {
 
 impl Env {
     pub(crate) fn new(settings: Settings, mut rng: Rng) -> Self {
-        Self::read_all_levels();
         Self {
-            programs: Default::default(),
+            programs: [if settings.upgrades { Program::Earlier } else { Program::Confirmed }; 3],
             now: Time::ZERO,
             cell_ids: settings.cell_ids(),
             network: Network::default(),

@@ -17,6 +17,11 @@ impl<J: Journal> Engine<J> {
         self.cells.iter().map(|it| it.consensus.log().applied().version()).max().unwrap_or(0)
     }
 
+    /// The highest level that any of its peers has confirmed.
+    pub fn confirmed_by_peers(&self) -> u16 {
+        self.cells.iter().map(|it| it.consensus.confirmed_by_any()).max().unwrap_or(0)
+    }
+
     /// Whether this node is a full member of a cell, and its copy has reached a record of this
     /// process, such as the note of its start. It then has all that was committed while it was away.
     pub fn has_caught_up(&self, cell: CellId) -> Option<bool> {

@@ -8,7 +8,7 @@
 
 use std::cmp::Reverse;
 
-use qgate_chain::{Hash, Record, level};
+use qgate_chain::{Hash, Record};
 use qgate_types::{Instant, PEERS, PeerIndex, RETRY_GAP};
 
 use super::{Change, Consensus, Lead, State};
@@ -254,7 +254,7 @@ impl Consensus {
         let lead = Lead { tip, first, quorum_at: now.instant, successor: None, loss_note: None };
         self.state = State::Leader(lead);
         if self.log().len() == 0 {
-            let (version, cell) = (level::OLDEST, &self.name.clone());
+            let (version, cell) = (self.confirmed_by_all(host), &self.name.clone());
             self.propose_record(host, &Record::Genesis { version, cell });
         }
         let (term, leader) = (self.term(), &host.identity.name.clone());

@@ -17,22 +17,35 @@ impl Consensus {
         theirs.min(level::newest())
     }
 
+    /// The level that all three nodes have confirmed.
+    pub(super) fn confirmed_by_all(&self, host: &Host) -> u16 {
+        let of_peer = |peer| self.known(peer).map_or(0, |it| it.levels.confirmed);
+        PEERS.into_iter().map(of_peer).fold(host.confirmed_level, u16::min).max(level::OLDEST)
+    }
+
+    /// The highest level that a peer has confirmed.
+    pub fn confirmed_by_any(&self) -> u16 {
+        let statuses = PEERS.into_iter().filter_map(|peer| self.peers[peer].status);
+        statuses.map(|it| it.levels.confirmed).max().unwrap_or(0)
+    }
+
     /// As the leader, raises the cell to the level that its three nodes have confirmed.
     pub fn raise_level(&mut self, host: &mut Host) {
         let Some(tip) = self.tip().filter(|_| self.is_open_in(self.term())) else { return };
-        let of_peer = |peer| self.member(peer).map_or(0, |it| it.levels.confirmed);
-        let confirmed = PEERS.into_iter().map(of_peer).fold(host.confirmed_level, u16::min);
+        let confirmed = self.confirmed_by_all(host);
         if confirmed > tip.version().max(level::OLDEST) {
             self.propose_note(host, Topic::Upgraded, &level::note_text(confirmed));
         }
-        #[cfg(feature = "next-level")]
-        self.note_term_at_next_level(host);
     }
 
     /// Whether this leader's chain is at a level that has `record`, or is being raised to one.
-    pub(super) fn level_allows(&self, record: &Record<'_>) -> bool {
+    pub fn level_allows(&self, record: &Record<'_>) -> bool {
         let level = self.tip().map_or(0, |tip| tip.version()).max(level::OLDEST);
-        record.version() <= level || matches!(record, Record::Note { topic: Topic::Upgraded, .. })
+        record.version() <= level
+            || matches!(
+                record,
+                Record::Genesis { .. } | Record::Note { topic: Topic::Upgraded, .. }
+            )
     }
 
     /// The note is never proposed again, so it stands outside this process's sequence.
@@ -40,31 +53,5 @@ impl Consensus {
         let (origin, time) = (Origin::named(self.log().head().tag()), host.now.wall);
         let node = &host.identity.name.clone();
         self.propose_record(host, &Record::Note { origin, time, topic, node, text });
-    }
-}
-
-/// The record and the message of the [level that only tests have](qgate_chain::next_level).
-#[cfg(feature = "next-level")]
-mod next_level {
-    use qgate_chain::next_level::LEVEL;
-
-    use super::*;
-    use crate::priority::Priority;
-    use crate::wire::{self, LogMessage};
-
-    impl Consensus {
-        pub(super) fn note_term_at_next_level(&mut self, host: &mut Host) {
-            let tip = self.tip().expect("it leads");
-            if tip.version() >= LEVEL && tip.next_level.noted_term < self.term() {
-                self.propose_note(host, Topic::NextLevel, "a term has begun");
-            }
-        }
-
-        pub(crate) fn answer_status_at_next_level(&self, host: &mut Host, peer: PeerIndex) {
-            if self.level_with(peer) >= LEVEL {
-                let outbox = host.link_mut(self.peer_id(peer)).outbox(Priority::Lazy);
-                wire::put_log_message(outbox, self.cell, LogMessage::NextLevel);
-            }
-        }
     }
 }

@@ -205,8 +205,6 @@ impl Consensus {
     /// Takes a peer's newest status.
     pub fn handle_status(&mut self, host: &mut Host, peer: PeerIndex, status: Status) {
         self.peers[peer].status = Some(status);
-        #[cfg(feature = "next-level")]
-        self.answer_status_at_next_level(host, peer);
         self.era_heard = self.era_heard.max(era_of(status.term));
         self.heed_recovery_ids(host, peer, &status);
         if self.member(peer).is_some() {

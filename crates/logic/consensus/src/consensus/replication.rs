@@ -170,12 +170,6 @@ impl Consensus {
             LogMessage::Commit { term, len } => self.handle_commit(peer, term, len),
             LogMessage::Sealed => self.handle_fetched_is_sealed(host, peer),
             LogMessage::Ack { term, len } => self.handle_ack(host, peer, term, len),
-            #[cfg(feature = "next-level")]
-            LogMessage::NextLevel => {
-                if qgate_chain::level::newest() < qgate_chain::next_level::LEVEL {
-                    return Err(PacketError::Malformed);
-                }
-            }
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ pub(super) fn consent(node: &Supervisor, mut cells: Vec<String>) -> Result<(), B
     cells.retain(|cell| setup.awaits_consent(cell));
     let kept = setup.consents.add(&setup.roster, &cells);
     kept.map_err(|error| BackendError::Failed(error.to_string()))?;
+    super::upgrades::confirm_if_new(node, &setup);
     for cell in cells {
         let (id, past) = (CellId::of(&cell), setup.past_of(&cell));
         node.loops().of(&cell).with_engine(move |engine, now| engine.set_past(now, id, past));

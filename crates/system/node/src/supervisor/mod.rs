@@ -82,6 +82,7 @@ pub(crate) struct Supervisor {
     /// Those that an event loop may still have. Freeing them there would stall it.
     former_rules: Vec<Arc<qgate_config::Rules>>,
     births: BirthWatch,
+    started_in_new_hall: bool,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::PathWatch,
@@ -183,8 +184,10 @@ impl Supervisor {
             backend,
             admin,
             _path_checks,
+            started_in_new_hall: upgrades::is_of_new_hall(&setup),
             _outlines,
         };
+        upgrades::confirm_if_new(&supervisor, &setup);
         upgrades::tell_cells(&supervisor);
         supervisor.apply(&setup)?;
         supervisor.backend.open();

@@ -1,11 +1,13 @@
 //! The end of the way back to the program before.
 
 use qgate_admin::{Author, BackendError};
+use qgate_cell::Past;
 use qgate_chain::Topic;
-use qgate_chain::level::Levels;
+use qgate_chain::level::{self, Levels};
 
 use super::Supervisor;
 use crate::Error;
+use crate::setup::Setup;
 
 /// Obeys `qgate upgrade --confirm`.
 pub(super) fn confirm(node: &Supervisor, level: u16, by: Author) -> Result<(), BackendError> {
@@ -20,15 +22,40 @@ pub(super) fn confirm(node: &Supervisor, level: u16, by: Author) -> Result<(), B
     Ok(())
 }
 
-/// Confirms a node that has got a raised chain without an order, as one on a new disk does.
+/// Confirms a node of a new hall, which has no earlier program to go back to.
+pub(super) fn confirm_if_new(node: &Supervisor, setup: &Setup) {
+    let mut own = setup.served().cells_of(&setup.name);
+    if is_of_new_hall(setup) && own.all(|cell| setup.past_of(&cell.name) == Past::New) {
+        raise_unbidden(node, level::newest());
+    }
+}
+
+/// Whether no cell of this node or its peers is known to have run.
+pub(super) fn is_of_new_hall(setup: &Setup) -> bool {
+    let plant = setup.served();
+    let mut cells = plant.peers_of(&setup.name).flat_map(|it| plant.cells_of(&it.name)).peekable();
+    cells.peek().is_some() && cells.all(|cell| setup.roster.is_new(&cell.name))
+}
+
+/// Confirms a node that has got a raised chain without an order, as one on a new disk does. One of a
+/// new hall also follows its peers, since a chain can begin before it has had its own consent.
 pub(super) fn follow_chains(node: &Supervisor) {
     let Levels { confirmed, newest } = node.setup().confirmed_level.levels();
     if confirmed == newest {
         return;
     }
-    let asked = node.loops.iter().map(|it| it.with_engine(|engine, _| engine.level_of_cells()));
+    let follows_peers = node.started_in_new_hall;
+    let asked = node.loops.iter().map(|it| {
+        it.with_engine(move |engine, _| {
+            engine.level_of_cells().max(if follows_peers { engine.confirmed_by_peers() } else { 0 })
+        })
+    });
     let highest = Vec::from_iter(asked).iter().filter_map(|it| it.recv().ok()).max();
-    if let Some(level) = highest.filter(|&it| it > confirmed)
+    raise_unbidden(node, highest.unwrap_or(0).min(newest));
+}
+
+fn raise_unbidden(node: &Supervisor, level: u16) {
+    if level > node.setup().confirmed_level.levels().confirmed
         && let Err(error) = raise(node, level)
     {
         tracing::error!("{error}");
@@ -45,7 +72,10 @@ pub(super) fn tell_cells(node: &Supervisor) {
 
 fn raise(node: &Supervisor, level: u16) -> Result<(), Error> {
     node.setup().confirmed_level.raise(level)?;
-    tracing::info!(level, "the upgrade is confirmed, so the earlier program can't be put back");
+    tracing::info!(
+        level,
+        "the level is confirmed, so no earlier program can run on this data folder"
+    );
     tell_cells(node);
     Ok(())
 }

@@ -1,19 +1,18 @@
-//! Cells in which the released program runs beside the next.
+//! Cells in which the earlier program runs beside this one.
 
-use qgate_chain::next_level::LEVEL;
-use qgate_chain::{Record, Topic};
+use qgate_chain::{FORMAT_VERSION as LEVEL, Record, Topic};
 use qgate_sim::{Fault, History, Moment, NODES, NodeIndex, Settings, World, mixed_seed, ms};
 use rayon::prelude::*;
 
 fn running() -> World {
-    let mut world = World::new(Settings::default(), 1);
+    let mut world = World::new(Settings { upgrades: true, ..Settings::default() }, 1);
     assert!(world.run_until(ms(500), World::is_writable));
     world.set_loaded(true);
     world
 }
 
-fn restart(world: &mut World, node: NodeIndex, is_next: bool) {
-    world.install_program(node, is_next);
+fn restart(world: &mut World, node: NodeIndex, is_new: bool) {
+    world.install_program(node, is_new);
     let started = world.history().processes.len();
     world.inject(Fault::Shutdown(node), ms(50));
     assert!(
@@ -28,12 +27,12 @@ fn levels(world: &World) -> [u16; 3] {
     NODES.map(|node| world.status(node, 0).unwrap().level)
 }
 
-/// The topics of the first cell's records that the released program can't read.
-fn newer(history: &History) -> Vec<Topic> {
+/// The topics of the first cell's records that the earlier program can't read.
+fn newer(history: &History) -> Vec<Option<Topic>> {
     let records = history.cells[0].chain().iter().map(|it| Record::decode(&it.body).unwrap());
     let topic = |record| match record {
-        Record::Note { topic, .. } => topic,
-        other => panic!("{other:?}"),
+        Record::Note { topic, .. } => Some(topic),
+        _ => None,
     };
     records.filter(|it| it.version() >= LEVEL).map(topic).collect()
 }
@@ -41,8 +40,8 @@ fn newer(history: &History) -> Vec<Topic> {
 #[test]
 fn a_cell_goes_there_and_back_and_logs_nothing_newer() {
     let mut world = running();
-    for is_next in [true, false] {
-        NODES.into_iter().for_each(|node| restart(&mut world, node, is_next));
+    for is_new in [true, false] {
+        NODES.into_iter().for_each(|node| restart(&mut world, node, is_new));
     }
     let history = world.verdict().unwrap();
     assert_eq!(newer(&history), []);
@@ -65,8 +64,16 @@ fn a_cell_is_raised_only_once_all_three_nodes_are_confirmed() {
         world.inject(Fault::Kill(world.leader(0).unwrap(), Moment::Now), ms(200));
         world.run_for(ms(300));
         let history = world.verdict().unwrap();
-        assert_eq!(newer(&history)[..3], [Topic::Upgraded, Topic::NextLevel, Topic::NextLevel]);
+        assert_eq!(newer(&history)[..1], [Some(Topic::Upgraded)]);
     }
+}
+
+#[test]
+fn a_new_cell_begins_at_the_newest_level() {
+    let mut world = World::new(Settings::default(), 1);
+    assert!(world.run_until(ms(500), World::is_writable));
+    world.run_for(ms(100));
+    assert_eq!(levels(&world), [LEVEL; 3]);
 }
 
 #[test]

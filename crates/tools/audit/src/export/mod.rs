@@ -25,8 +25,9 @@ use crate::log::{Note, RawLine, Window};
 use crate::search;
 use crate::signers::{HeadLine, Signers};
 
-/// Every format that can be read. The last is written.
-const FORMATS: [&str; 7] = [
+/// Every format that can be read. That of the chain's level is written, so that the earlier program
+/// can check an export until the upgrade is confirmed.
+const FORMATS: [&str; 8] = [
     "qgate export 1",
     "qgate export 2",
     "qgate export 3",
@@ -34,7 +35,10 @@ const FORMATS: [&str; 7] = [
     "qgate export 5",
     "qgate export 6",
     "qgate export 7",
+    "qgate export 8",
 ];
+/// Those that can have a seal.
+const SEALED_FORMATS: &[&str] = FORMATS.split_at(6).1;
 /// The first line of formats 3 and 4 has all of a cell's tags.
 const LINE_BYTES_MAX: u64 = 256 << 20;
 
@@ -77,7 +81,8 @@ fn write_records(
         }
     };
     let heads = heads.iter().map(HeadLine::from).collect();
-    let (format, extras) = (FORMATS[FORMATS.len() - 1].into(), BTreeMap::new());
+    let level = chain.version().max(qgate_chain::level::OLDEST);
+    let (format, extras) = (FORMATS[usize::from(level) - 1].into(), BTreeMap::new());
     let (first, left_out) = (wanted.start, wanted.end.saturating_sub(signed_len));
     let context = Context::of(chain, window, first..wanted.end.min(signed_len), left_out)?;
     let manifest =

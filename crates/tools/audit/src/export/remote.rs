@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use qgate_config::{Plant, PublicKeys};
 
-use super::{FORMATS, Manifest, extent, lines, with_outcomes, write_records};
+use super::{Manifest, SEALED_FORMATS, extent, lines, with_outcomes, write_records};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::inquiry::Owed;
@@ -60,7 +60,7 @@ pub fn fetch(
                     if number == 0 {
                         let mut manifest = serde_json::from_slice::<Manifest>(&line)?;
                         // A reader of an earlier format would refuse a seal.
-                        if FORMATS.last() == Some(&&*manifest.format) {
+                        if SEALED_FORMATS.contains(&&*manifest.format) {
                             unsealed = manifest.seal(remote, &keepers, &query);
                             line.clear();
                             jsonl::write(&mut line, &manifest)?;

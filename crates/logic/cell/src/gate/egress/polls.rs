@@ -50,10 +50,9 @@ impl Egress {
         chain @ (consensus, _): (&Consensus, &Revisions),
         peer: PeerId,
         poll: RelayedPoll<'_>,
-        outlasts_route: bool,
+        (outlasts_route, is_awaited): (bool, bool),
     ) {
-        let RelayedPoll { route, turn, connection, device, station, unit, is_awaited, pdu, .. } =
-            poll;
+        let RelayedPoll { route, turn, connection, device, station, unit, pdu, .. } = poll;
         let incarnation = host.link(peer).incarnation().expect("it has been heard");
         let requester =
             Requester { peer: Some(peer), origin: Origin { incarnation, sequence: turn } };
