@@ -56,7 +56,7 @@ pub use qgate_consensus::{
 };
 pub use qgate_device::Traffic;
 pub use qgate_types::{
-    AddressConfig, AddressStatus, Claim, Demand, EntryId, Parcel, Pdu, Readiness, Reply,
+    AddressConfig, AddressStatus, Claim, Demand, EntryId, NoReceipt, Parcel, Pdu, Readiness, Reply,
     SOURCE_PORTS, Side, Sightings, SocketState, Standing, Stragglers, StreamEnd, Tenure,
     WriteSource,
 };

@@ -40,8 +40,9 @@ pub struct Candidate {
     pub(crate) opened_at: Instant,
     /// Nothing shows how long ago it was sent.
     pub(crate) is_undated: bool,
-    /// How long the network may have kept it unseen, if it's a datagram that may be a first try.
+    /// How long the network may have kept it unseen, if it's undated and may be a first try.
     kept_for: Option<Duration>,
+    is_datagram: bool,
 }
 
 /// What a verdict needs of the cell.
@@ -80,7 +81,7 @@ pub enum Verdict {
 pub(crate) struct Suspect {
     slot: usize,
     policy: Policy,
-    /// If it's a datagram that may have been kept, a retry that expires later may have overtaken it.
+    /// If the network may have kept it, a retry that expires later may have overtaken it.
     overtaken_from: Option<Instant>,
 }
 
@@ -98,8 +99,17 @@ impl Candidate {
         let opened_at = came - open_for;
         let is_datagram = write.session?.transport == Transport::Udp;
         let is_undated = is_datagram || write.session?.undated;
-        let mut it =
-            Self { attempt, host, slot, policy, came, opened_at, is_undated, kept_for: None };
+        let mut it = Self {
+            attempt,
+            host,
+            slot,
+            policy,
+            came,
+            opened_at,
+            is_undated,
+            kept_for: None,
+            is_datagram,
+        };
         if is_datagram {
             // A datagram needs no connection, so any may be as old as ARP can make it.
             it.opened_at = came - DATAGRAM_AGE_MAX;
@@ -107,6 +117,9 @@ impl Candidate {
             let may_be_try = policy.runs_once || attempt.ids.has_ids();
             it.kept_for = Some(policy.shorten(DATAGRAM_AGE_MAX))
                 .filter(|age| may_be_try && !age.is_zero() && !policy.is_broadcast);
+        } else if is_undated && policy.runs_once && !policy.is_broadcast {
+            // A connection that is cut for longer is reset.
+            it.kept_for = Some(open_for.min(DATAGRAM_AGE_MAX));
         }
         Some(it)
     }
@@ -134,7 +147,7 @@ impl Commands {
             return Err(DropReason::Overload);
         }
         // Its retry may lie in history that this process has never read.
-        if let Some(age) = write.kept_for.filter(|_| policy.runs_once)
+        if let Some(age) = write.kept_for.filter(|_| policy.runs_once && write.is_datagram)
             && cell.unread_history_expires() > Some(came - age)
         {
             return Err(DropReason::Held);
@@ -315,7 +328,7 @@ impl Commands {
         verdict
     }
 
-    /// Judges a datagram by its possible retries: the equal writes that came on other connections
+    /// Judges an undated write by its possible retries: the equal writes that came on other connections
     /// while the network may have kept it, and so expire after `from`. They may well be settled.
     fn compare_kept(
         &self,

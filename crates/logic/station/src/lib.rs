@@ -22,7 +22,7 @@
 //! | `ids`, `pairing` | Which frames are tries of one request, and which replies may leave |
 //! | `order` | Which request may go on to its controller, and its end |
 //! | `late`, `replies` | Takes a reply to the socket, unless it's too late |
-//! | `deliveries` | Says once for each write whether the station has had its answer |
+//! | `deliveries`, `run_once` | Says once for each write whether the station has had its answer |
 //! | `backlog`, `freshness`, `presence` | Proves a write young, and watches for a cut |
 //! | `snapshot`, `moving` | The session's encoding, and its move to another node |
 //! | `notes`, `noted`, `legacy` | What the peers are told of it, what they keep, and how an heir goes on |
@@ -46,6 +46,7 @@ mod pairing;
 mod presence;
 mod replies;
 mod ring;
+mod run_once;
 mod session;
 mod snapshot;
 mod socket;
@@ -60,5 +61,6 @@ pub use legacy::LoggedWrite;
 pub use noted::NotedConnection;
 pub use notes::{FirstNote, Note, Reading};
 pub use order::{EndedPoll, Outlook, Release, ReleasedPoll, ReleasedWrite};
+pub use run_once::HELD_FOR;
 pub use session::{OUTSTANDING_MAX, Session, Settings, Station};
 pub use socket::{Position, Received, Socket, TcpState};

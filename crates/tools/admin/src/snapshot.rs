@@ -3,7 +3,9 @@
 //! It travels as JSON between nodes and commands of different versions, so a new field needs a
 //! default. Counts run from the start of the process.
 
-use qgate_cell::{AddressStatus, CellStatus, Traffic};
+use std::collections::BTreeMap;
+
+use qgate_cell::{AddressStatus, CellStatus, NoReceipt, Traffic};
 use qgate_chain::level::Levels;
 use qgate_config::revision::RevisionId;
 use qgate_config::{Address, Edition};
@@ -270,6 +272,8 @@ pub struct ControllerSnapshot {
     pub tls_refusal: Option<String>,
     /// The hosts whose writes were lately dropped, since nothing proved them young.
     pub unproved_hosts: Vec<std::net::IpAddr>,
+    /// Those whose `run_once` writes were lately answered, and earned no receipt.
+    pub without_receipts: BTreeMap<std::net::IpAddr, NoReceipt>,
     /// Its stations' connections that may write, and that this node can't afford to probe.
     pub past_budget: u64,
     /// What became of its requests while this node led.

@@ -34,6 +34,7 @@ const SETTINGS: Settings = Settings {
     tells_of_drops: false,
     tells_of_denials: false,
     broadcasts: false,
+    has_run_once: false,
 };
 
 pub(crate) struct Hall {

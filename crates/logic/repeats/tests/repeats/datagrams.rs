@@ -113,3 +113,14 @@ fn unknown_history_stops_only_a_write_that_runs_once_and_may_be_older() {
         .map(|(ms, policy)| leader.admit(datagram(ms, 1, 1, Counting), policy));
     assert_eq!(admitted, [Err(DropReason::Held), Ok(()), Ok(())]);
 }
+
+/// Bug 4030. Its connection is past the budget for probes, and the retry came on a new one.
+#[test]
+fn an_undated_dose_may_have_been_kept_since_its_connection_opened() {
+    for (ms, undated, verdict) in [(900, true, Ambiguous(1)), (900, false, New), (1100, true, New)]
+    {
+        let session = Session { undated, ..Session::new(2, 0, Counting) };
+        let kept = write(RETRIED + ms, 701, session);
+        assert_eq!(after_retry(Some(ANSWERED)).log(kept, ONCE), verdict);
+    }
+}

@@ -41,7 +41,8 @@ impl<N: Network> Stations<N> {
             self.close(engine, slot);
         } else {
             if session.must_hurry() {
-                sessions.hurried.push(id);
+                session.hasten();
+                self.chased.insert(id);
             }
             if sessions[id].has_unnoted_replies() {
                 self.list_for_note(slot);
@@ -70,7 +71,13 @@ impl<N: Network> Stations<N> {
     }
 
     /// Tells a session's cell what has become of its answers, from which they get their receipts.
-    pub(super) fn report_verdicts(&self, engine: &mut Engine<impl Journal>, id: u64) {
+    pub(super) fn report_verdicts(&mut self, engine: &mut Engine<impl Journal>, id: u64) {
+        if let Some(why) = engine.sessions()[id].take_no_receipt()
+            && let Some(slot) = self.slot_of(id)
+        {
+            let Endpoint { port, station, .. } = self.endpoints[slot];
+            self.ports[port].without_receipts.note(self.now, station.ip(), why);
+        }
         if engine.sessions()[id].has_verdicts() {
             engine.handle_verdicts(self.network.now(), id);
         }

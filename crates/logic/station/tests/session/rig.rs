@@ -32,6 +32,7 @@ pub(crate) const SETTINGS: Settings = Settings {
     tells_of_drops: false,
     tells_of_denials: false,
     broadcasts: false,
+    has_run_once: false,
 };
 
 pub(crate) struct Rig {

@@ -130,6 +130,7 @@ impl System {
                 .reduce(|a, b| format!("{a}; {b}")),
             tls_refusal: stations.tls_refusal.clone(),
             unproved_hosts: stations.unproved_hosts.iter().copied().collect(),
+            without_receipts: stations.without_receipts.clone(),
             past_budget: stations.past_budget,
             traffic: device.traffic,
             connects: report.connects,

@@ -240,6 +240,7 @@ mod tests {
             tells_of_drops: false,
             tells_of_denials: false,
             broadcasts: false,
+            has_run_once: false,
         };
         let mut socket = TcpSocket::new(node);
         let mut session = Session::new(clock::instant(), settings, &socket.state(), empty_at);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qgate_chain::Record;
 
+use super::run_once::has_repeated;
 use super::{Evidence, Finding, ensure};
 use crate::clock::{Time, ms};
 use crate::fault::Fault;
@@ -113,7 +114,10 @@ pub(super) fn survival(evidence: &Evidence<'_>) -> Finding {
         let is_patient = history.station_timeout >= ms(500);
         let was_served =
             history.delivered_at(first).is_some_and(|it| it + NOTED_WITHIN < during.start);
-        let is_owed = is_loss && was_served && is_patient && history.moves.is_empty();
+        // An heir could give it no receipts, so it isn't kept.
+        let needs_receipts = has_repeated(history, first, at);
+        let is_owed =
+            is_loss && was_served && is_patient && history.moves.is_empty() && !needs_receipts;
         // No heir can know which ids such a request has spent.
         let is_missed = |it: &Request| {
             it.connection() == first.connection()

@@ -117,7 +117,7 @@ impl Worker {
             self.advance();
             let (now, before) = (clock::instant(), std::mem::replace(&mut used, clock::cpu_time()));
             self.handshakes.retain(|_, it| {
-                it.vigil.keep(now, &mut it.records.tcp);
+                it.vigil.keep(now, it.accepted_at, &mut it.records.tcp);
                 now < it.accepted_at + HANDSHAKE_TIME_MAX || {
                     it.refuse(&Refusal::TooSlow);
                     false

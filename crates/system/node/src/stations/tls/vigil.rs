@@ -16,14 +16,17 @@ impl Vigil {
         self.freshness.as_ref().map(|it| it.proof().clear_at()).unwrap_or_default()
     }
 
-    pub(super) fn keep(&mut self, now: Instant, socket: &mut impl Socket) {
+    pub(super) fn keep(&mut self, now: Instant, accepted_at: Instant, socket: &mut impl Socket) {
         if now < self.look_at {
             return;
         }
         let state = socket.state();
         let sent = state.bytes_acknowledged + socket.unacknowledged();
         if sent > 0 {
-            let begin = || Freshness::new(now - state.since_sent - TICK_MAX, &state);
+            // The kernel dates the flight by its last repeat.
+            let sent_from =
+                if state.repeats == 0 { now - state.since_sent - TICK_MAX } else { accepted_at };
+            let begin = || Freshness::new(sent_from, &state);
             let freshness = self.freshness.get_or_insert_with(begin);
             let next = freshness.prove(now, (socket, &state), sent, || true);
             self.look_at = next.unwrap_or(Instant::NEVER);

@@ -1,5 +1,7 @@
 //! Trouble with the controllers, and with each node's path to them.
 
+use qgate_cell::NoReceipt;
+use qgate_chain::DropReason;
 use qgate_config::Controller;
 
 use super::{Found, Problem};
@@ -124,6 +126,13 @@ impl Found {
             );
             self.add(Warning, &title, &advice).controller(views, &view.name);
         }
+        // A station that never repeats a command needs no receipts.
+        let has_repeats = views.minute.dropped[DropReason::Duplicate as usize] > 0;
+        for (host, &why) in view.without_receipts.iter().filter(|_| has_repeats) {
+            let (cause, advice) = explain(why);
+            let title = format!("{host} can't repeat a run_once command for a minute: {cause}");
+            self.add(Warning, &title, advice).controller(views, &view.name);
+        }
         if view.past_budget > 0 {
             let title = "Too many connections for a node or a slow link to probe, so some writes are undated";
             let advice = "Those earn no run_once receipt. Raise station_timeout_ms to the time for \
@@ -225,5 +234,30 @@ impl Problem {
     fn controller(&mut self, views: &Views<'_>, name: &str) -> &mut Self {
         self.controllers.insert(format!("{}/{name}", views.cell.name));
         self.cell(&views.cell.name)
+    }
+}
+
+fn explain(why: NoReceipt) -> (&'static str, &'static str) {
+    match why {
+        NoReceipt::LateReply => (
+            "a reply on its connection was late",
+            "It may be reading each reply in place of the next. That is right after a fault, and a \
+             new connection ends it. If replies can take over three fifths of station_timeout_ms, \
+             have the station wait longer and state that, as in station_timeout_ms = 1000.",
+        ),
+        NoReceipt::Reset => (
+            "its connection was reset",
+            "The answer may not have been read. Have the station keep its connection, or close it \
+             without a reset, which takes reading all replies and leaving SO_LINGER off.",
+        ),
+        NoReceipt::EarlyClose => (
+            "it closed while a request may have been open",
+            "The answer may not have been read. Have the station keep its connection, or send one \
+             request at a time and close only after the last reply.",
+        ),
+        NoReceipt::Datagram => (
+            "it uses UDP",
+            "Nothing shows that a datagram was read. Have the station use TCP for these commands.",
+        ),
     }
 }

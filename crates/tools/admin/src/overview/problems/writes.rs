@@ -193,8 +193,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
              slowly, have the stations wait twice as long, and state that, as in \
              station_timeout_ms = 1000. If the write is a heartbeat, or the device loses frames \
              and takes one request on each connection, give its controller repeat_window_ms = 0. \
-             At a run_once address, programs on one host must take turns with an equal command, \
-             and a UDP station must poll steadily or wait for station_timeout_ms = 3500.",
+             At a run_once address, programs on one host must take turns with an equal command.",
         ),
         DropReason::Replayed => (
             "it resent a write, and got that write's answer",
