@@ -45,8 +45,10 @@ pub fn demo(qgate: &Path, seconds: u32, out: &mut impl Write) -> Result<Report> 
     say("        Resumed. Writes that waited in its sockets are too old, and must be dropped.");
     load.watch(load.end_ns, |progress| say(&describe(progress)))?;
 
-    say("\nComparing what stations sent, what controllers received, and the three logs.\n");
+    say("\nComparing what stations sent, what controllers received, and the three logs.");
     let report = cluster.finish(load)?;
+    let counts = &report.counts;
+    say(&format!("In all, {} writes answered of {}.\n", counts.answered, counts.scheduled));
     say(&report.to_string());
     let (cell, data) = (&cluster.scenario.layout.cells[0], &cluster.nodes[0].data);
     say(&format!("\nFrom the audit log (qgate log DIR --cell {}):", cell.name));

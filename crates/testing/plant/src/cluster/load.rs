@@ -157,6 +157,8 @@ impl RunningLoad {
                 Err(RecvTimeoutError::Disconnected) => break,
             }
         }
+        // A caller that comes late would otherwise miss what has waited for it.
+        self.progress.try_iter().for_each(each);
         clock::sleep_until(until_ns)
     }
 
