@@ -107,7 +107,7 @@ fn each_host_checks_its_own_cells_and_the_reports_merge() {
     let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{}", 250 + host, id[2], id[3]));
     succeed(&mut qgate(
         dir,
-        &format!("plant generate plant --seconds 1 --hosts {}", hosts.join(",")),
+        &format!("plant generate plant --seconds 3 --deadline-ms 500 --hosts {}", hosts.join(",")),
     ));
 
     let start = now_ns() / 1_000_000_000 + 5;

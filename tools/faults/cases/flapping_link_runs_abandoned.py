@@ -32,13 +32,14 @@ def run(trigger: bool) -> None:
 
     def dial() -> Station | None:
         # TCP repeats a handshake after whole seconds, so every try can fall into a flap.
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(OSError):
             return Station((site.plant.address("a"), PORT), SCREEN)
         return None
 
     def runs_late() -> bool:
         screen = screens.pop() if screens else require(within(60, dial), "no connection")
-        screen.ask(read(), 2)
+        # An answer that came later would pass for the write's.
+        require(screen.ask(read(), 60), "the poll got no answer")
         time.sleep(3)
         shell(f"nft 'add rule bridge faults lose {COMMAND_AND_CLOSE} drop'")
         require(not screen.ask(write(OLD), 3.2), "a write passed the cut")

@@ -6,6 +6,7 @@ The right result is that it doesn't take the third's confirmation for the second
 may be a retry or a new command, so the connection must close, with no reply and no second run.
 """
 
+import threading
 import time
 
 from ...blackbox.wire import Frame
@@ -23,8 +24,14 @@ def run(trigger: bool) -> None:
     plant = Plant(cell(controllers=oven), settings=SETTINGS).start_all()
     require(plant.station().ask(write(1)), "a healthy cell took no write")
 
+    has_both = threading.Event()
+
     def answer(request: Frame) -> bytes | None:
-        time.sleep(0.5 if request.pdu == write(100) else 0)
+        if trigger and request.pdu == write(100):
+            has_both.wait()
+            time.sleep(0.3)
+        elif request.pdu == write(100):
+            time.sleep(0.5)
         return usual_answer(request)
 
     device.answer, station = answer, plant.station()
@@ -36,6 +43,7 @@ def run(trigger: bool) -> None:
     station.send(write(100), 0)
     time.sleep(0.2)
     station.send(write(100), 0)
+    has_both.set()
     try:
         got = station.sock.recv(300)
     except ConnectionResetError:

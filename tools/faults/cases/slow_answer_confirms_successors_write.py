@@ -7,7 +7,7 @@ The right result is that the second write isn't confirmed.
 
 import time
 
-from ..case import Expect, require, verdict, within
+from ..case import Expect, require, take_priority, verdict, within
 from ..plant import NODES, Plant, cell, controller
 from ..serial_line import Gateway, own_answer
 
@@ -22,6 +22,8 @@ SLOW, BAD, GOOD = (bytes([16, 0, 9, 0, 1, 2, 0, value]) for value in (1, 99, 2))
 
 
 def run(trigger: bool) -> None:
+    take_priority()
+
     def answer(pdu: bytes) -> bytes | None:
         if pdu == SLOW:
             gateway.say(bytes([0x90, 5]))

@@ -11,7 +11,7 @@ import socket
 import time
 
 from ...blackbox.wire import Frame
-from ..case import Expect, background, require, verdict
+from ..case import Expect, background, require, take_priority, verdict
 from ..modbus import read, receive, usual_answer, write
 from ..plant import DEVICE, Plant, cell, controller
 
@@ -20,6 +20,7 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    take_priority()
     listener, clients = socket.create_server(DEVICE), list[socket.socket]()
 
     def serve(sock: socket.socket) -> None:
@@ -48,7 +49,10 @@ def run(trigger: bool) -> None:
         time.sleep(2)
         if trigger:
             down[0] = time.monotonic() + 1
-            clients[-1].shutdown(socket.SHUT_RDWR)
+            # Followers' tries come and go, so the last may not be the leader's.
+            for client in list(clients):
+                with contextlib.suppress(OSError):
+                    client.shutdown(socket.SHUT_RDWR)
         time.sleep(6)
         answers.append(bool(station.ask(write(value), 2)))
     verdict(not all(answers), f"confirmed: {answers}; {[it.get('reason') for it in plant.log()]}")
