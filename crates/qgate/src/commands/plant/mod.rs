@@ -60,6 +60,10 @@ struct Run {
     /// Run the nodes, stations and controllers in network namespaces, as --addresses does. Needs root
     #[arg(long)]
     namespaces: bool,
+    /// Date each write's arrivals by a packet capture, as `faults` does. That takes some CPU
+    #[cfg(feature = "lab")]
+    #[arg(long, requires = "namespaces")]
+    capture: bool,
     /// Put each node's data on a simulated drive whose flushes take this long. Needs root
     #[cfg(feature = "lab")]
     #[arg(long, value_name = "MS")]
@@ -140,7 +144,11 @@ impl Run {
         cluster.start()?;
         cluster.wait_until_ready()?;
         std::thread::sleep(Duration::from_secs(self.wait.into()));
-        let mut load = cluster.start_load()?;
+        let mut load = match () {
+            #[cfg(feature = "lab")]
+            () if self.capture => cluster.start_captured_load()?,
+            () => cluster.start_load()?,
+        };
         load.check_logs &= !self.gate.no_logs;
         load.watch(load.end_ns - 100_000_000, |progress| {
             if io::stderr().is_terminal() {

@@ -74,7 +74,11 @@ impl Inquiry<'_> {
             }
         } else {
             self.blame(Rule::Late, trace);
-            self.explain_late(trace, deadline_us);
+            self.explain_late(
+                trace,
+                deadline_us,
+                at_node_us.map(|it| arrived_us.saturating_sub(it)),
+            );
         }
     }
 

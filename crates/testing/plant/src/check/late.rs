@@ -26,7 +26,12 @@ enum Dating {
 
 impl Inquiry<'_> {
     /// Counts a late write in the worst class that it may belong to.
-    pub(super) fn explain_late(&mut self, trace: &Trace, deadline_us: u32) {
+    pub(super) fn explain_late(
+        &mut self,
+        trace: &Trace,
+        deadline_us: u32,
+        captured_us: Option<u32>,
+    ) {
         self.report.late.marked += u64::from(trace.logged.is_some_and(|logged| logged.is_late));
         let waited_us = trace.logged.and_then(|logged| logged.waited_us);
         let Some(waited_us) = waited_us.filter(|&waited_us| waited_us <= deadline_us) else {
@@ -34,7 +39,7 @@ impl Inquiry<'_> {
             return;
         };
         let [at_most_us, likely_us] = [Dating::Proven, Dating::AtFaceValue]
-            .map(|dating| self.arrival_to_receipt_us(trace, dating));
+            .map(|dating| captured_us.unwrap_or_else(|| self.arrival_to_receipt_us(trace, dating)));
         let late = &mut self.report.late;
         if at_most_us <= deadline_us {
             late.way_in += 1;

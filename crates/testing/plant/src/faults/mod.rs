@@ -153,9 +153,7 @@ impl Campaign {
         let mut lab = Lab::build(spec, setup, changes_clocks)?;
         lab.cluster.start()?;
         lab.cluster.wait_until_ready()?;
-        let capture = lab.cluster.capture()?;
-        let mut load = lab.cluster.start_load()?;
-        load.capture = Some(capture);
+        let mut load = lab.cluster.start_captured_load()?;
         clock::sleep(Duration::from_millis(500))?;
         let struck = plan.iter().try_for_each(|&(kind, aim)| {
             lab.archivers.iter_mut().try_for_each(Archiver::tend)?;

@@ -49,8 +49,15 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Begins to note when each write reaches a node and its controller.
-    pub(super) fn capture(&self) -> Result<Capture> {
+    /// Like [`Self::start_load`], and notes when each write reaches a node and its controller.
+    pub fn start_captured_load(&mut self) -> Result<crate::RunningLoad> {
+        let capture = self.capture()?;
+        let mut load = self.start_load()?;
+        load.capture = Some(capture);
+        Ok(load)
+    }
+
+    fn capture(&self) -> Result<Capture> {
         let network = self.network.as_ref().expect("only a plant in namespaces is captured");
         let stations = STATIONS.parse().ok();
         let nodes = network.nodes.iter().map(|it| (it, stations, Sighting::AT_NODE));
