@@ -7,6 +7,7 @@ use rustls::pki_types::{CertificateRevocationListDer, SubjectPublicKeyInfoDer};
 use webpki::{ALL_VERIFICATION_ALGS, OwnedCertRevocationList, RawPublicKeyEntity};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::num_bigint::BigUint;
+use x509_parser::oid_registry::{OID_PKCS1_MD5WITHRSAENC, OID_PKCS1_SHA1WITHRSA};
 use x509_parser::public_key::PublicKey;
 
 use super::pem::damaged;
@@ -112,8 +113,27 @@ pub(super) fn mark_under(key: &[u8], certificate: &X509Certificate<'_>) -> Mark 
     mark(&[key, &certificate.serial.to_bytes_be()])
 }
 
+/// Whether its own key has signed it. An issuing authority may have its root's name.
 pub(super) fn is_root(certificate: &X509Certificate<'_>) -> bool {
+    // No node checks these, so such a certificate is of use only as a root.
+    let is_old = [OID_PKCS1_SHA1WITHRSA, OID_PKCS1_MD5WITHRSAENC]
+        .contains(&certificate.signature_algorithm.algorithm);
     certificate.subject() == certificate.issuer()
+        && (is_old || has_signed(certificate, certificate))
+}
+
+/// Whether `other` may be among the authorities above `own`, and so could revoke one of those.
+///
+/// The file need not have the tiers between them. So only a root, a renewal, one of the same issuer
+/// and one that `own` has issued are known not to be.
+pub(super) fn may_be_above(other: &X509Certificate<'_>, own: &X509Certificate<'_>) -> bool {
+    let is_beside = other.issuer() == own.issuer() && other.subject() != own.issuer();
+    !(is_root(own) || other.public_key() == own.public_key() || is_beside || has_signed(own, other))
+}
+
+fn has_signed(issuer: &X509Certificate<'_>, issued: &X509Certificate<'_>) -> bool {
+    verdicts(issuer, issued.tbs_certificate.as_ref(), &issued.signature_value.data)
+        .contains(&Ok(()))
 }
 
 fn above(authority: &X509Certificate<'_>, all: &[X509Certificate<'_>]) -> Vec<String> {

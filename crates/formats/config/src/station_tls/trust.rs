@@ -12,7 +12,7 @@ use x509_parser::asn1_rs::FromDer;
 use x509_parser::certificate::X509Certificate;
 
 use super::pem::{self, damaged};
-use super::revocations::{Revocations, Revoker, has_usable_key, is_root};
+use super::revocations::{Revocations, Revoker, has_usable_key, may_be_above};
 use super::{CertificateFileError, at, expires_us, read};
 use crate::Plant;
 use crate::pedigree::{Pedigrees, mark};
@@ -33,6 +33,8 @@ pub struct StationTrust {
     pub(super) nodes: Vec<String>,
     /// Why a part of the file can't be read. That part may revoke anyone, so nobody is admitted.
     pub(super) unread: Option<String>,
+    /// Why an authority must not be listed as it is. An earlier release may have signed such a file.
+    misplaced: Option<String>,
 }
 
 /// rustls ignores a listed authority's dates, and doesn't say which one it has gone by.
@@ -199,9 +201,11 @@ impl StationTrust {
         let all = all.collect::<Result<Vec<_>, String>>()?;
         let revocations = Revocations::verify(&lists, &all)?;
         let unread = pem::check_all_read(&text).err();
-        let (mut roots, mut authorities) = (Vec::new(), Vec::new());
+        let (mut roots, mut authorities, mut misplaced) = (Vec::new(), Vec::new(), None);
+        let above = |own| all.iter().find(|it| may_be_above(it, own));
+        let has_top = all.iter().any(|it| above(it).is_none());
         for (authority, parsed) in listed.iter().zip(&all) {
-            let (subject, root) = (parsed.subject(), parsed.issuer());
+            let subject = parsed.subject();
             // Its owner could sign certificates with any role.
             if !parsed.is_ca() {
                 return Err(format!(
@@ -209,15 +213,18 @@ impl StationTrust {
                      version 3 with CA:TRUE"
                 ));
             }
-            // To trust it as it stands would hide its revocation by its root.
-            if !is_root(parsed) && all.iter().any(|it| it.subject() == root) {
-                if revocations.has_list_by(parsed) {
+            // To trust it as it stands would hide its revocation, or that of a tier above it.
+            if let Some(other) = above(parsed).map(|it| it.subject()) {
+                if !(has_top && revocations.has_list_by(parsed)) {
+                    misplaced.get_or_insert(format!(
+                        "{subject} is no root, and is listed beside {other}, which could then not \
+                         revoke it; list its root in its place, and have its stations send it with \
+                         their own"
+                    ));
+                }
+                if has_top {
                     continue;
                 }
-                return Err(format!(
-                    "{subject} is listed beside {root}, which signed it, so it could neither expire \
-                     nor be revoked; remove it here, and have its stations send it with their own"
-                ));
             }
             roots.push(authority.clone());
             authorities.push(Authority {
@@ -234,7 +241,7 @@ impl StationTrust {
             revoked: revocations.marks().collect(),
         });
         let (verifier, nodes) = (verifier(&roots)?, Vec::new());
-        Ok(Self { verifier, authorities, revocations, pedigrees, nodes, unread, text })
+        Ok(Self { verifier, authorities, revocations, pedigrees, nodes, unread, misplaced, text })
     }
 
     fn checked(mut self, earlier: impl IntoIterator<Item = Self>) -> Result<Self, String> {
@@ -243,7 +250,7 @@ impl StationTrust {
             let name = &it.name;
             format!("{name} has a key that no node can check; use RSA with 2,048 to 8,192 bits, a NIST curve or Ed25519")
         });
-        self.unread.take().or(unusable).map_or(Ok(self), Err)
+        self.unread.take().or(self.misplaced.take()).or(unusable).map_or(Ok(self), Err)
     }
 }
 
@@ -287,9 +294,13 @@ mod tests {
     }
 
     fn list_by(issuer: &CertifiedIssuer<'_, KeyPair>) -> String {
+        list_of("stolen", issuer)
+    }
+
+    fn list_of(serial: &str, issuer: &CertifiedIssuer<'_, KeyPair>) -> String {
         let time = rcgen::date_time_ymd(2020, 1, 1);
         let revoked = rcgen::RevokedCertParams {
-            serial_number: b"stolen".to_vec().into(),
+            serial_number: serial.as_bytes().to_vec().into(),
             revocation_time: time,
             reason_code: None,
             invalidity_date: None,
@@ -326,6 +337,61 @@ mod tests {
         let stored = Revision::sign(PlantId([7; 16]), (&[], &[]), files, ("admin", &key), "old");
         stored.unwrap().write_out(folder.path()).unwrap();
         assert!(StationTrust::load(&plant).is_ok(), "it can neither stay nor go");
+    }
+
+    fn admits(
+        trust: &str,
+        issuer: &CertifiedIssuer<'_, KeyPair>,
+        rest: &[CertificateDer<'_>],
+    ) -> bool {
+        let own = params("hmi", false).signed_by(&KeyPair::generate().unwrap(), issuer).unwrap();
+        let trust = StationTrust::parse(trust.into()).unwrap();
+        trust.verify_client_cert(own.der(), rest, UnixTime::now()).is_ok()
+    }
+
+    /// [`list_by`] revokes the one that `is_stolen`.
+    fn authority(
+        name: &str,
+        is_stolen: bool,
+        parent: &CertifiedIssuer<'_, KeyPair>,
+    ) -> CertifiedIssuer<'static, KeyPair> {
+        let mut params = params(name, true);
+        params.serial_number = Some(if is_stolen { b"stolen" } else { b"sound." }.to_vec().into());
+        CertifiedIssuer::signed_by(params, KeyPair::generate().unwrap(), parent).unwrap()
+    }
+
+    #[test]
+    fn a_revocation_ends_every_tier_below_it_whatever_their_names_and_whichever_are_listed() {
+        let root = CertifiedIssuer::self_signed(params("root", true), KeyPair::generate().unwrap());
+        let root = root.unwrap();
+        let (top, name) = (&root, "root");
+        for names in [["site", "issuer"], [name, "issuer"], ["site", name], [name, name]] {
+            let site = authority(names[0], true, top);
+            let issuer = authority(names[1], false, &site);
+            let chain = [issuer.der().clone(), site.der().clone()];
+            for listed in [String::new(), issuer.pem() + &list_of("other", &issuer)] {
+                let before = top.pem() + &listed;
+                assert!(admits(&before, &issuer, &chain), "{names:?}");
+                let after = before + &list_by(top);
+                assert!((0..=2).all(|sent| !admits(&after, &issuer, &chain[..sent])), "{names:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_issuing_authority_stands_for_a_root_only_beside_none_that_could_revoke_it() {
+        let root = CertifiedIssuer::self_signed(params("root", true), KeyPair::generate().unwrap());
+        let root = root.unwrap();
+        let [site, sibling] = ["site", "sibling"].map(|name| authority(name, false, &root));
+        let issuer = authority("issuer", false, &site);
+        assert!(admits(&(site.pem() + &sibling.pem() + &list_by(&site)), &site, &[]));
+        let beside_root = root.pem() + &issuer.pem();
+        assert!(!admits(&beside_root, &issuer, &[]));
+        assert!(StationTrust::parse(beside_root).unwrap().checked([]).is_err());
+        // Nothing shows which of these is above the other, but a node must run what was signed.
+        let third = authority("third", false, &issuer);
+        let unordered = site.pem() + &list_by(&site) + &third.pem() + &list_by(&third);
+        assert!(StationTrust::parse(unordered).unwrap().checked([]).is_err());
     }
 
     /// 0.5.0 signed such files, and refused an issuing authority's certificate in them.
