@@ -472,7 +472,9 @@ impl Controller {
     /// Whether a well-formed request with function 1 to 4 or 23 reads any of [`Self::logged_reads`].
     /// A device may wrap around at the end of a table.
     pub(crate) fn logs_read(&self, table: Table, pdu: &[u8]) -> bool {
-        let [start, count] = [1, 3].map(|at| u16::from_be_bytes([pdu[at], pdu[at + 1]]));
+        let [Some(start), Some(count)] = [1, 3].map(|at| qgate_modbus::word(pdu, at)) else {
+            return false;
+        };
         let (last, wraps) = start.overflowing_add(count.saturating_sub(1));
         let wrapped = wraps.then_some(Span { table, start: 0, last });
         let mut parts = [Span::new(table, start, count)].into_iter().chain(wrapped);

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::function::*;
+use crate::reading::bit;
 use crate::{Dialect, word};
 
 /// One of a device's four address spaces.
@@ -75,8 +76,13 @@ impl Span {
     /// What a request with function 1 to 4 reads, if it is well-formed in some dialect.
     pub fn read_by(pdu: &[u8]) -> Option<Self> {
         Dialect::Enron.classify(pdu).ok()?;
-        let table = Table::ALL.into_iter().find(|table| table.read_function() == pdu[0])?;
-        Some(Self::new(table, word(pdu, 1), word(pdu, 3)))
+        let function = *pdu.first()?;
+        Self::stated_at(Table::ALL.into_iter().find(|it| it.read_function() == function)?, pdu, 1)
+    }
+
+    /// The start and the quantity that a request has at `offset`.
+    fn stated_at(table: Table, pdu: &[u8], offset: usize) -> Option<Self> {
+        Some(Self::new(table, word(pdu, offset)?, word(pdu, offset + 2)?))
     }
 
     /// What a gated request may change, or `None` if its effect is unknown. A read is gated if it
@@ -89,7 +95,7 @@ impl Span {
     pub fn read_after_write(pdu: &[u8]) -> Option<Self> {
         let is_exchange =
             pdu.first() == Some(&WRITE_READ_REGISTERS) && Write::decode(pdu).is_some();
-        is_exchange.then(|| Self::new(Table::HoldingRegisters, word(pdu, 1), word(pdu, 3)))
+        Self::stated_at(Table::HoldingRegisters, pdu, 1).filter(|_| is_exchange)
     }
 
     /// How many addresses there are.
@@ -100,6 +106,12 @@ impl Span {
     /// Whether `address` of this span's table is among them.
     pub fn contains(&self, address: u16) -> bool {
         (self.start..=self.last).contains(&address)
+    }
+
+    /// How many of them come before `address`, if that is among them.
+    #[inline]
+    pub(crate) fn index_of(&self, address: u16) -> Option<usize> {
+        self.contains(address).then(|| usize::from(address - self.start))
     }
 
     /// Whether all of `inner` is among them.
@@ -144,27 +156,28 @@ impl<'a> Write<'a> {
         use Table::{Coils, HoldingRegisters};
 
         Dialect::Enron.classify(pdu).ok()?;
-        let single = |table, data| Self { span: Span::new(table, word(pdu, 1), 1), data };
+        let single = |table, data| Some(Self { span: Span::new(table, word(pdu, 1)?, 1), data });
         let registers = |offset| {
-            let (count, bytes) = (word(pdu, offset + 2), &pdu[offset + 5..]);
-            let width = bytes.len() / usize::from(count);
-            let span = Span::new(HoldingRegisters, word(pdu, offset), count);
-            Self { span, data: Data::Words { bytes, width } }
+            let bytes = pdu.get(offset + 5..)?;
+            let width = bytes.len().checked_div(word(pdu, offset + 2)?.into())?;
+            let span = Span::stated_at(HoldingRegisters, pdu, offset)?;
+            Some(Self { span, data: Data::Words { bytes, width } })
         };
-        Some(match pdu[0] {
-            WRITE_COIL => single(Coils, Data::Coil(word(pdu, 3))),
-            WRITE_REGISTER => {
-                single(HoldingRegisters, Data::Words { bytes: &pdu[3..], width: pdu.len() - 3 })
+        match pdu {
+            [WRITE_COIL, ..] => single(Coils, Data::Coil(word(pdu, 3)?)),
+            [WRITE_REGISTER, _, _, bytes @ ..] => {
+                single(HoldingRegisters, Data::Words { bytes, width: bytes.len() })
             }
-            MASK_WRITE_REGISTER => single(HoldingRegisters, Data::Mask(word(pdu, 3), word(pdu, 5))),
-            WRITE_COILS => Self {
-                span: Span::new(Coils, word(pdu, 1), word(pdu, 3)),
-                data: Data::Bits(&pdu[6..]),
-            },
-            WRITE_REGISTERS => registers(1),
-            WRITE_READ_REGISTERS => registers(5),
-            _ => return None,
-        })
+            [MASK_WRITE_REGISTER, ..] => {
+                single(HoldingRegisters, Data::Mask(word(pdu, 3)?, word(pdu, 5)?))
+            }
+            [WRITE_COILS, _, _, _, _, _, bits @ ..] => {
+                Some(Self { span: Span::stated_at(Coils, pdu, 1)?, data: Data::Bits(bits) })
+            }
+            [WRITE_REGISTERS, ..] => registers(1),
+            [WRITE_READ_REGISTERS, ..] => registers(5),
+            _ => None,
+        }
     }
 
     /// The value written to `address`, or `None` outside the span and for a mask write.
@@ -172,16 +185,14 @@ impl<'a> Write<'a> {
     /// A coil is 0 or 1, unless function 5 carried a vendor's own value, which is kept as it came.
     #[inline]
     pub fn value_at(&self, address: u16) -> Option<u32> {
-        let index = usize::from(self.span.contains(address).then(|| address - self.span.start)?);
+        let index = self.span.index_of(address)?;
         match self.data {
             Data::Coil(0xFF00) => Some(1),
             Data::Coil(other) => Some(other.into()),
-            Data::Bits(bytes) => Some((bytes[index / 8] >> (index % 8) & 1).into()),
-            Data::Words { bytes, width: 2 } => {
-                Some(u16::from_be_bytes(bytes.as_chunks().0[index]).into())
-            }
+            Data::Bits(bytes) => bit(bytes, index).map(u32::from),
+            Data::Words { bytes, width: 2 } => word(bytes, 2 * index).map(u32::from),
             Data::Words { bytes, width } => {
-                let bytes = &bytes[index * width..][..width];
+                let bytes = bytes.get(index * width..(index + 1) * width)?;
                 Some(bytes.iter().fold(0, |value, &byte| value << 8 | u32::from(byte)))
             }
             Data::Mask(..) => None,

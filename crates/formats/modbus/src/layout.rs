@@ -4,7 +4,7 @@ use crate::function::*;
 use crate::{Dialect, word};
 
 /// The last sub-function of [`DIAGNOSTICS`] that the specification defines.
-pub(crate) const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;
+const PUBLIC_DIAGNOSTICS_MAX: u16 = 20;
 /// How the echo test begins. Its data may have any length, and usually has two bytes.
 pub(crate) const ECHO_TEST: [u8; 3] = [DIAGNOSTICS, 0, 0];
 
@@ -52,7 +52,7 @@ impl Layouts<'_> {
             self.declared.iter().all(|it| !it.may_fit(begins))
                 && (*begins == ECHO_TEST || Length::of_request(begins) == Length::Open)
         };
-        (1..=start.len()).map(|len| &start[..len]).find(is_missing)
+        (1..=start.len()).filter_map(|len| start.get(..len)).find(is_missing)
     }
 }
 
@@ -90,8 +90,9 @@ impl Length {
                 Self::Known(5)
             }
             MASK_WRITE_REGISTER => Self::Known(7),
-            READ_FIFO if start.len() < 3 => Self::Incomplete,
-            READ_FIFO => Self::Known(3 + usize::from(word(start, 1))),
+            READ_FIFO => {
+                word(start, 1).map_or(Self::Incomplete, |count| Self::Known(3 + usize::from(count)))
+            }
             _ => Self::Open,
         }
     }
@@ -110,9 +111,9 @@ impl Length {
             WRITE_READ_REGISTERS => Self::counted_at(start, 9),
             READ_FIFO => Self::Known(3),
             DIAGNOSTICS if start.len() < 3 => Self::Incomplete,
-            DIAGNOSTICS if word(start, 1) <= PUBLIC_DIAGNOSTICS_MAX => Self::Known(5),
+            DIAGNOSTICS if is_public_diagnostic(start) => Self::Known(5),
             ENCAPSULATED if start.len() < 2 => Self::Incomplete,
-            ENCAPSULATED if start[1] == DEVICE_IDENTIFICATION => Self::Known(4),
+            ENCAPSULATED if start.get(1) == Some(&DEVICE_IDENTIFICATION) => Self::Known(4),
             _ => Self::Open,
         }
     }
@@ -123,12 +124,18 @@ impl Length {
     }
 }
 
+pub(crate) fn is_public_diagnostic(pdu: &[u8]) -> bool {
+    word(pdu, 1).is_some_and(|it| it <= PUBLIC_DIAGNOSTICS_MAX)
+}
+
 /// Whether a reply of `length` bytes is what the well-formed `request` asks for, or `None` if the
 /// request doesn't settle that. Registers may have 16 or 32 bits.
 pub fn reply_length_fits(request: &[u8], length: usize) -> Option<bool> {
     let usual = reply_length(request)?;
-    let has_registers =
-        matches!(request[0], READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS);
+    let has_registers = matches!(
+        request,
+        [READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS | WRITE_READ_REGISTERS, ..]
+    );
     Some(length == usual || has_registers && length == 2 * usual - 2)
 }
 
@@ -158,11 +165,9 @@ pub fn is_usual_answer(request: &[u8], answer: &[u8]) -> bool {
 /// Whether a device that carries out `request` may reply with the very same bytes.
 pub fn may_confirm_itself(request: &[u8]) -> bool {
     let fits_its_layout = match Length::of_reply(request) {
-        Length::Known(length) => length == request.len() || request[0] == WRITE_REGISTER,
+        Length::Known(length) => length == request.len() || request.starts_with(&[WRITE_REGISTER]),
         Length::Incomplete => false,
-        Length::Open => {
-            request[0] != ENCAPSULATED || request.get(1) != Some(&DEVICE_IDENTIFICATION)
-        }
+        Length::Open => !request.starts_with(&[ENCAPSULATED, DEVICE_IDENTIFICATION]),
     };
     fits_its_layout && reply_length_fits(request, request.len()) != Some(false)
 }

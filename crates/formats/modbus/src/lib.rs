@@ -14,12 +14,15 @@
 //! ```
 
 #![forbid(unsafe_code)]
+// These bytes come from anybody, and a panic stops every cell of the node.
+#![deny(clippy::indexing_slicing)]
 
 mod effect;
 mod exception;
 pub mod function;
 mod layout;
 mod mbap;
+mod reading;
 mod request;
 pub mod rtu;
 mod unit;
@@ -31,10 +34,12 @@ pub use layout::{
     reply_length_fits,
 };
 pub use mbap::{FRAME_LEN_MAX, Frame, FramingError, HEADER_LEN, LONG_PDU_LEN_MAX, PDU_LEN_MAX};
+pub use reading::Reading;
 pub use request::{Access, Dialect, Malformed, classify};
 pub use unit::{is_wildcard_unit, may_be_one_unit};
 
-/// The big-endian word at `offset`, which the caller has checked to lie inside `bytes`.
-fn word(bytes: &[u8], offset: usize) -> u16 {
-    u16::from_be_bytes([bytes[offset], bytes[offset + 1]])
+/// The big-endian word at `offset`, if `bytes` reach that far.
+#[inline]
+pub fn word(bytes: &[u8], offset: usize) -> Option<u16> {
+    bytes.get(offset..)?.first_chunk().copied().map(u16::from_be_bytes)
 }

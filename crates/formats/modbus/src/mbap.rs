@@ -39,18 +39,19 @@ impl<'a> Frame<'a> {
     }
 
     fn parse_up_to(stream: &'a [u8], pdu_len_max: usize) -> Result<Option<Self>, FramingError> {
-        if stream.len() >= 4 && word(stream, 2) != 0 {
-            return Err(FramingError::Protocol(word(stream, 2)));
+        if let Some(protocol @ 1..) = word(stream, 2) {
+            return Err(FramingError::Protocol(protocol));
         }
-        if stream.len() < 6 {
-            return Ok(None);
-        }
-        let length = word(stream, 4);
+        let Some(length) = word(stream, 4) else { return Ok(None) };
         if !(2..=1 + pdu_len_max).contains(&usize::from(length)) {
             return Err(FramingError::Length(length));
         }
-        let pdu = stream.get(HEADER_LEN..6 + usize::from(length));
-        Ok(pdu.map(|pdu| Self { transaction: word(stream, 0), unit: stream[6], pdu }))
+        let Some(&[high, low, _, _, _, _, unit, ref pdu @ ..]) =
+            stream.get(..6 + usize::from(length))
+        else {
+            return Ok(None);
+        };
+        Ok(Some(Self { transaction: u16::from_be_bytes([high, low]), unit, pdu }))
     }
 
     /// The frame's size on the wire.

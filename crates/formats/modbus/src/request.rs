@@ -41,14 +41,14 @@ impl Dialect {
     pub fn may_read_records(self, request: &[u8]) -> bool {
         self == Self::Enron
             && matches!(request, [READ_HOLDING_REGISTERS | READ_INPUT_REGISTERS, _, _, _, _])
-            && !matches!(word(request, 1), 0 | 1001..=7999)
+            && !matches!(word(request, 1), Some(0 | 1001..=7999))
     }
 
     /// Whether the PDU that begins with `start` sets one register of 32 bits.
     pub fn is_wide_write(self, start: &[u8]) -> bool {
         self == Self::Enron
             && matches!(start, [WRITE_REGISTER, _, _, ..])
-            && matches!(word(start, 1), 5001..=5999 | 7001..=7999)
+            && matches!(word(start, 1), Some(5001..=5999 | 7001..=7999))
     }
 }
 
@@ -157,8 +157,7 @@ impl RequestFields<'_> {
 
     /// Checks a tail of byte count and data.
     fn data(&self, offset: usize, fits: impl Fn(u16) -> bool) -> Result<(), Malformed> {
-        self.length(offset + 1..=PDU_LEN_MAX)?;
-        let byte_count = self.pdu[offset];
+        let &byte_count = self.pdu.get(offset).ok_or_else(|| self.wrong_length())?;
         if !fits(byte_count.into()) {
             return Err(Malformed::ByteCount { function: self.function, byte_count });
         }
@@ -167,16 +166,17 @@ impl RequestFields<'_> {
     }
 
     fn quantity(&self, offset: usize, max: u16) -> Result<u16, Malformed> {
-        match word(self.pdu, offset) {
+        match word(self.pdu, offset).ok_or_else(|| self.wrong_length())? {
             quantity if (1..=max).contains(&quantity) => Ok(quantity),
             quantity => Err(Malformed::Quantity { function: self.function, quantity }),
         }
     }
 
     fn length(&self, allowed: RangeInclusive<usize>) -> Result<(), Malformed> {
-        match self.pdu.len() {
-            length if allowed.contains(&length) => Ok(()),
-            length => Err(Malformed::Length { function: self.function, length }),
-        }
+        if allowed.contains(&self.pdu.len()) { Ok(()) } else { Err(self.wrong_length()) }
+    }
+
+    fn wrong_length(&self) -> Malformed {
+        Malformed::Length { function: self.function, length: self.pdu.len() }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use crc::{CRC_16_MODBUS, Crc};
 
 use crate::function::*;
-use crate::layout::{ECHO_TEST, PUBLIC_DIAGNOSTICS_MAX};
-use crate::{Layouts, Length, PDU_LEN_MAX, word};
+use crate::layout::{ECHO_TEST, is_public_diagnostic};
+use crate::{Layouts, Length, PDU_LEN_MAX};
 
 /// The bytes around the PDU: the unit id and the CRC.
 pub const OVERHEAD: usize = 3;
@@ -37,9 +37,9 @@ impl<'a> Frame<'a> {
     /// time, and a time limit on partial replies. One CRC in 256 ends in a zero, and such a frame
     /// passes the check a byte early, so public functions must also end where their layout allows.
     pub fn parse_reply(stream: &'a [u8]) -> Result<Option<Self>, Error> {
-        Self::parse(stream, |pdu| match pdu[0] {
-            DIAGNOSTICS if word(pdu, 1) <= PUBLIC_DIAGNOSTICS_MAX => in_words(pdu),
-            ENCAPSULATED if pdu[1] == DEVICE_IDENTIFICATION => in_objects(pdu),
+        Self::parse(stream, |pdu| match pdu {
+            [DIAGNOSTICS, ..] if is_public_diagnostic(pdu) => in_words(pdu),
+            [ENCAPSULATED, DEVICE_IDENTIFICATION, ..] => in_objects(pdu),
             _ => Length::of_reply(pdu),
         })
     }
@@ -50,7 +50,7 @@ impl<'a> Frame<'a> {
     /// A frame passes its CRC again with each zero behind it, so its own bytes can't say where it
     /// ends. Of the ends that pass, this takes the last that leaves room for the usual `padding`.
     pub fn parse_padded_reply(stream: &'a [u8], padding: usize) -> Result<Option<Self>, Error> {
-        let without = |noise| Self::before_zeros(&stream[..stream.len() - noise], padding);
+        let without = |noise| Self::before_zeros(stream.get(..stream.len() - noise)?, padding);
         let frame = (0..=NOISE_MAX.min(stream.len())).find_map(without);
         frame.map_or_else(|| Self::parse_reply(stream), |frame| Ok(Some(frame)))
     }
@@ -58,7 +58,7 @@ impl<'a> Frame<'a> {
     fn before_zeros(stream: &'a [u8], padding: usize) -> Option<Self> {
         let zeros = stream.iter().rev().take_while(|&&byte| byte == 0).count();
         let ends = stream.len() - zeros..=stream.len();
-        let frames = ends.filter_map(|end| Self::parse_reply(&stream[..end]).ok()?);
+        let frames = ends.filter_map(|end| Self::parse_reply(stream.get(..end)?).ok()?);
         frames.reduce(
             |best, longer| {
                 if longer.wire_len() + padding <= stream.len() { longer } else { best }
@@ -73,7 +73,7 @@ impl<'a> Frame<'a> {
         stream: &'a [u8],
     ) -> Result<Option<Self>, Error> {
         match Self::parse(stream, |pdu| layouts.length(pdu)) {
-            Err(Error::Crc) if stream[1..].starts_with(&ECHO_TEST) => {
+            Err(Error::Crc) if stream.get(1..=ECHO_TEST.len()) == Some(&ECHO_TEST) => {
                 Self::parse(stream, |_| Length::Open)
             }
             parsed => parsed,
@@ -83,8 +83,12 @@ impl<'a> Frame<'a> {
     /// Reads the request at the start of `stream`, whose length `layouts` must give.
     pub fn parse_request(layouts: Layouts<'_>, stream: &'a [u8]) -> Result<Option<Self>, Error> {
         match stream {
-            [_, pdu @ ..] if stream.len() > OVERHEAD && layouts.length(pdu) == Length::Open => {
-                Err(Error::UnknownLength(pdu[0]))
+            [_, pdu @ ..]
+                if let [function, ..] = *pdu
+                    && stream.len() > OVERHEAD
+                    && layouts.length(pdu) == Length::Open =>
+            {
+                Err(Error::UnknownLength(function))
             }
             _ => Self::parse(stream, |pdu| layouts.length(pdu)),
         }
@@ -97,18 +101,19 @@ impl<'a> Frame<'a> {
 
     /// Appends the frame to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.push(self.unit);
-        out.extend_from_slice(self.pdu);
-        let crc = CRC.checksum(&out[start..]);
-        out.extend_from_slice(&crc.to_le_bytes());
+        let mut crc = CRC.digest();
+        for part in [&[self.unit], self.pdu] {
+            crc.update(part);
+            out.extend_from_slice(part);
+        }
+        out.extend_from_slice(&crc.finalize().to_le_bytes());
     }
 
     fn parse(stream: &'a [u8], length: impl Fn(&[u8]) -> Length) -> Result<Option<Self>, Error> {
-        if stream.len() <= OVERHEAD {
+        let Some(pdu) = stream.get(1..).filter(|_| stream.len() > OVERHEAD) else {
             return Ok(None);
-        }
-        match length(&stream[1..]) {
+        };
+        match length(pdu) {
             Length::Known(length) if length > PDU_LEN_MAX => Err(Error::TooLong),
             Length::Known(length) => match stream.get(..OVERHEAD + length) {
                 Some(bytes) => Self::checked(bytes).ok_or(Error::Crc).map(Some),
@@ -155,8 +160,8 @@ fn in_words(pdu: &[u8]) -> Length {
 /// they span several replies, a device may give the total in each.
 fn in_objects(pdu: &[u8]) -> Length {
     let mut end = 7;
-    while end + CRC_LEN < pdu.len() {
-        end += 2 + usize::from(pdu[end + 1]);
+    while let Some(&[_, len, _, ..]) = pdu.get(end..) {
+        end += 2 + usize::from(len);
     }
     if end + CRC_LEN == pdu.len() { Length::Open } else { Length::Incomplete }
 }

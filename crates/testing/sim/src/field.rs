@@ -205,6 +205,7 @@ impl Env {
     /// An echo or an exception for a plain write. Any other answer is unlike all others.
     fn compose_answer(&mut self, request: &[u8]) -> Arc<[u8]> {
         match request[0] {
+            _ if self.settings.oddities.is_some() => crate::odd::answer(&mut self.rng, request),
             function @ (6 | 16) if self.chance(0.05) => [function | 0x80, 2].into(),
             6 | 16 => request[..request.len().min(5)].into(),
             // A reply that is lost or has no id is known by its size, which must therefore be true.

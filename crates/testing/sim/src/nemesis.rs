@@ -50,7 +50,7 @@ pub fn slow_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     })
 }
 
-/// Like [`run_seed`], but each node runs either the released program or the next.
+/// Like [`run_seed`], but each node runs either the earlier program or this one.
 pub fn mixed_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, |plant| Settings { upgrades: true, ..plant })
 }
@@ -180,6 +180,16 @@ pub fn fuzz_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     let mut rng = Rng::with_seed(seed);
     let mut settings = Settings { trace, ..Settings::draw(&mut rng) };
     settings.links.garbled = pick(&mut rng, &[0.003, 0.03, 0.3]);
+    guard(|| Nemesis::run(settings, rng).env.history)
+}
+
+/// Like [`run_seed`], [`gateway_seed`] or [`lossy_seed`], but with odd requests, answers and settings.
+/// The checkers know only the usual ones, so only a panic fails the run.
+pub fn odd_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    let mut rng = Rng::with_seed(seed);
+    let plant = Settings { trace, oddities: Some(rng.u64(..)), ..Settings::draw(&mut rng) };
+    let plant = Settings { repairs: rng.u8(..3) == 0, tells_of_drops: rng.bool(), ..plant };
+    let settings = if rng.bool() { behind_gateways(plant) } else { plant };
     guard(|| Nemesis::run(settings, rng).env.history)
 }
 

@@ -1,6 +1,8 @@
 //! What a request can do to a device's addresses, at worst.
 
-use qgate_modbus::{Span, Table, Write, function};
+#![deny(clippy::indexing_slicing)]
+
+use qgate_modbus::{Span, Table, Write, function, word};
 
 use super::rule::Function;
 use crate::Controller;
@@ -27,23 +29,25 @@ pub(super) enum Effect<'a> {
 
 impl<'a> Effect<'a> {
     pub(super) fn of(controller: &Controller, pdu: &'a [u8]) -> Self {
+        let Some((&code, body)) = pdu.split_first() else { return Self::Unknown(0) };
         let Some(write) = Write::decode(pdu) else {
-            let sets_nothing = !function::sets_addresses(pdu[0]) && !Function::of(pdu).is_opaque();
-            let is_harmless = sets_nothing && pdu[1..].len() < HIDDEN_WRITE_LEN;
-            return if is_harmless { Self::None } else { Self::Unknown(pdu[0]) };
+            let sets_nothing = !function::sets_addresses(code) && !Function::of(pdu).is_opaque();
+            let is_harmless = sets_nothing && body.len() < HIDDEN_WRITE_LEN;
+            return if is_harmless { Self::None } else { Self::Unknown(code) };
         };
         // With four bytes to a register, a device that goes by the bytes writes twice as many.
-        let count = match pdu[0] {
+        let words = |byte_count_at| pdu.get(byte_count_at).map(|&it: &u8| u16::from(it) / 2);
+        let count = match code {
             function::WRITE_COILS => word(pdu, 3),
-            function::WRITE_REGISTER => (pdu.len() as u16 - 3) / 2,
-            function::WRITE_REGISTERS => u16::from(pdu[5]) / 2,
-            function::WRITE_READ_REGISTERS => u16::from(pdu[9]) / 2,
-            _ => 1,
+            function::WRITE_REGISTER => Some((pdu.len() as u16 - 3) / 2),
+            function::WRITE_REGISTERS => words(5),
+            function::WRITE_READ_REGISTERS => words(9),
+            _ => Some(1),
         };
         let has_wide =
             |span: &Span| controller.enron && ENRON_WIDE.iter().any(|it| it.overlaps(span));
-        match unwrapped(write.span, count) {
-            None => Self::Unknown(pdu[0]),
+        match count.and_then(|count| unwrapped(write.span, count)) {
+            None => Self::Unknown(code),
             Some(span) if write.is_wide() || has_wide(&span) => Self::Garbles(span),
             Some(_) => Self::Sets(write),
         }
@@ -51,7 +55,7 @@ impl<'a> Effect<'a> {
 
     /// All the addresses for which its request needs a rule, or `None` if they can't be known.
     pub(super) fn reach(self, controller: &Controller, pdu: &[u8]) -> Option<Span> {
-        let is_exchange = pdu[0] == function::WRITE_READ_REGISTERS;
+        let is_exchange = pdu.first() == Some(&function::WRITE_READ_REGISTERS);
         match self {
             Self::None => read_span(pdu),
             Self::Sets(Write { span, .. }) | Self::Garbles(span) => {
@@ -64,7 +68,7 @@ impl<'a> Effect<'a> {
 
 /// The addresses whose values a request returns, if it has function 1 to 4 or 23 and they are known.
 pub(super) fn read_span(pdu: &[u8]) -> Option<Span> {
-    unwrapped(Span::read_by(pdu).or_else(|| Span::read_after_write(pdu))?, word(pdu, 3))
+    unwrapped(Span::read_by(pdu).or_else(|| Span::read_after_write(pdu))?, word(pdu, 3)?)
 }
 
 /// Whether the specification has this function return values.
@@ -79,8 +83,4 @@ pub(super) fn returns_values(code: u8) -> bool {
 /// `count` addresses from the start of `span`, unless a device might wrap around at the table's end.
 fn unwrapped(span: Span, count: u16) -> Option<Span> {
     Some(Span { last: span.start.checked_add(count.checked_sub(1)?)?, ..span })
-}
-
-fn word(pdu: &[u8], offset: usize) -> u16 {
-    u16::from_be_bytes([pdu[offset], pdu[offset + 1]])
 }

@@ -61,8 +61,14 @@ impl System<'_> {
         }
         for (entry, milestone) in sessions.trace.iter_mut().flat_map(|it| it.drain(..)) {
             let connection = self.host.kernel.borrow().ends[&entry.connection].borrow().connection;
-            let (number, _) = self.env.connections[connection].requests[entry.number as usize];
             self.host.idle_turns = 0;
+            let sent = self.env.connections[connection].requests.get(entry.number as usize);
+            let Some(&(number, _)) = sent else {
+                // Without a length in it, one odd frame can pass for two.
+                let is_rtu = self.env.history.connections[connection].ids == crate::Ids::Rtu;
+                assert!(is_rtu && self.env.settings.oddities.is_some(), "nobody sent {entry:?}");
+                continue;
+            };
             if self.takes_over(number) {
                 self.record_milestone(number, milestone);
             }

@@ -122,6 +122,9 @@ impl World {
     /// Writes fall on a few registers, so that some overlap and some don't, and often repeat.
     fn draw_pdu(&mut self, station: usize) -> Arc<[u8]> {
         let serial = self.serial();
+        if self.env.settings.oddities.is_some() && self.env.rng.bool() {
+            return crate::odd::request(&mut self.env.rng);
+        }
         if self.env.chance(self.env.settings.load.polls) {
             return self.poll_pdu();
         }

@@ -23,7 +23,8 @@ impl Env {
                     .map(|it| (it.transaction, it.pdu, it.wire_len())),
             };
             let Some((transaction, pdu, len)) = frame else {
-                let is_garbled = self.settings.links.garbled > 0.0;
+                let is_garbled =
+                    self.settings.links.garbled > 0.0 || self.settings.oddities.is_some();
                 return assert!(is_garbled, "connection {connection} got {bytes:02x?}");
             };
             let request = self.match_reply(connection, transaction, pdu[0]);

@@ -3,8 +3,8 @@
 use qgate_chain::Record;
 use qgate_sim::check::{Promise, Remark};
 use qgate_sim::{
-    Failure, History, fuzz_seed, gateway_seed, healthy_seed, keep_seed, lossy_seed, repeat_seed,
-    run_seed, scan_seed, slow_seed,
+    Failure, History, fuzz_seed, gateway_seed, healthy_seed, keep_seed, lossy_seed, odd_seed,
+    repeat_seed, run_seed, scan_seed, slow_seed,
 };
 use rayon::prelude::*;
 
@@ -104,6 +104,11 @@ fn a_healthy_cell_under_an_even_load_changes_its_leader_at_most_once() {
             assert!(terms <= 2, "seed {seed} had {terms} terms");
         }
     });
+}
+
+#[test]
+fn odd_requests_answers_and_settings_cause_no_panic() {
+    assert_eq!(failures(500, odd_seed), [""; 0], "`qgate-sim replay --odd SEED` shows a run");
 }
 
 #[test]

@@ -20,7 +20,7 @@ use qgate_chain::{
 };
 use qgate_consensus::{Consensus, Instant, Log, Now};
 use qgate_device::{Poll, Reading};
-use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit, reply_length};
+use qgate_modbus::{Exception, Span, Table, is_usual_answer, may_be_one_unit};
 use qgate_types::Pdu;
 use run::{Run, Sighting};
 
@@ -375,12 +375,13 @@ impl Watch {
         (poll, answer): (&Poll, &[u8]),
         unfolded: impl Iterator<Item = Record<'a>>,
     ) -> Vec<Sighting> {
-        let is_whole = reply_length(&poll.pdu) == Some(answer.len()) && answer[0] == poll.pdu[0];
-        let Some(read) = Span::read_by(&poll.pdu).filter(|_| is_whole) else { return Vec::new() };
+        let Some(read) = qgate_modbus::Reading::decode(&poll.pdu, answer) else {
+            return Vec::new();
+        };
         self.end_doubts(now.instant);
         let (polled_at, mut has_news) = (now.back_at(sent_at).wall, false);
-        for address in self.within(Some(read)).iter_mut().filter(|it| it.calm_from < sent_at) {
-            let seen = value_in(answer, read, address.at.1);
+        for address in self.within(Some(read.span)).iter_mut().filter(|it| it.calm_from < sent_at) {
+            let Some(seen) = read.value_at(address.at.1) else { continue };
             let Some(held) = address.under(poll.unit) else { continue };
             has_news |= held.logged.or(held.value) != Some(seen) || held.is_owed;
             if held.value == Some(seen) {
@@ -395,9 +396,8 @@ impl Watch {
         let is_still = |&&Address { at: (table, number), .. }: &&Address| {
             !busy.iter().any(|&it| may_touch(it, Span::new(table, number, 1)))
         };
-        let still = self.addresses[self.places(Some(read))].iter().filter(is_still);
-        let judge =
-            |it: &Address| self.judge(it, poll.unit, sent_at, value_in(answer, read, it.at.1));
+        let still = self.addresses[self.places(Some(read.span))].iter().filter(is_still);
+        let judge = |it: &Address| self.judge(it, poll.unit, sent_at, read.value_at(it.at.1)?);
         still.filter_map(judge).collect()
     }
 
@@ -532,15 +532,6 @@ impl Command {
     fn values(&self) -> impl Fn(u16) -> Option<u16> {
         let write = qgate_modbus::Write::decode(&self.pdu).filter(|it| !it.is_wide());
         move |address| write?.left_at(address)?.try_into().ok()
-    }
-}
-
-/// What the whole answer to a poll of `read` shows at an address.
-fn value_in(answer: &[u8], read: Span, number: u16) -> u16 {
-    let offset = usize::from(number - read.start);
-    match read.table {
-        Table::Coils => u16::from(answer[2 + offset / 8] >> (offset % 8) & 1),
-        _ => u16::from_be_bytes([answer[2 + 2 * offset], answer[3 + 2 * offset]]),
     }
 }
 

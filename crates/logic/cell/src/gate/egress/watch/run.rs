@@ -30,7 +30,7 @@ pub(super) struct Run {
 impl Run {
     /// Each row of neighbours in which one calls for a record.
     pub(super) fn all(sightings: &[Sighting]) -> impl Iterator<Item = Self> {
-        let rows = sightings.chunk_by(|one, next| one.at.1 + 1 == next.at.1);
+        let rows = sightings.chunk_by(|one, next| one.at.1.checked_add(1) == Some(next.at.1));
         let rows = rows.flat_map(|row| row.chunks(RUN_MAX));
         rows.filter(|row| row.iter().any(|it| it.is_due)).map(|row| {
             let ((table, start), since) = (row[0].at, row.iter().filter_map(|it| it.since).min());
