@@ -55,6 +55,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     });
     ensure!(!chosen.is_empty(), "no cell is waiting for a loss to be accepted");
 
+    let is_older = |node: &&String| {
+        let levels = client.report(node).map(|it| it.snapshot.levels);
+        levels.is_ok_and(|it| it.is_none_or(|it| it.newest < qgate_chain::level::newest()))
+    };
     let mut code = ExitCode::SUCCESS;
     for Chain { cell, incomplete_disks, doubt, .. } in &chosen {
         let verdict = match (&incomplete_disks[..], doubt) {
@@ -63,6 +67,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             ([], _) => {
                 Err("nothing changed: it isn't waiting for a loss to be accepted".to_owned())
             }
+            // It takes newer records in a restored history for damage, and would go on without them.
+            (nodes @ [_, _, _], _) if let Some(node) = nodes.iter().find(is_older) => Err(format!(
+                "nothing changed: {node} runs an earlier version, which can't restore what this one \
+                 has archived; install this one there, or use that one if the plant never had another"
+            )),
             (nodes, _) => {
                 client.accept_loss(cell, nodes).map(|()| nodes).map_err(|it| it.to_string())
             }

@@ -128,6 +128,7 @@ impl Move<'_> {
         self.check_reach(&stayers, &[old.to_owned()])?;
         self.await_revisions(old, &stayers)?;
         self.check_plant_file(new)?;
+        self.check_level(new, &stayers[0])?;
         let prepared = self.order(new, MoveStep::Prepare);
         let prepared = prepared.with_context(|| format!("{new} can't take the cell"))?;
         prepared.old_copy.map_or(Ok(()), |copy| self.check_old_copy(new, copy, &stayers))?;
@@ -448,6 +449,20 @@ impl Move<'_> {
         ensure!(
             report.snapshot.plant_digest == self.plant.fingerprint().to_string(),
             "{node} runs on another plant file; bring it this one with `qgate apply`"
+        );
+        Ok(())
+    }
+
+    /// A node that gets a raised chain is confirmed by that, and then refuses its older peers.
+    fn check_level(&self, new: &str, stayer: &str) -> anyhow::Result<()> {
+        let (level, snapshot) = (self.status(stayer)?.level, self.client.report(new)?.snapshot);
+        let levels = snapshot.levels.with_context(|| format!("{new} doesn't say its level"))?;
+        let mut cells = snapshot.cells.iter().chain(&snapshot.removed_cells);
+        let is_free = cells.all(|it| it.name == self.cell.name);
+        ensure!(
+            level <= if is_free { levels.newest } else { levels.confirmed },
+            "the cell is at level {level}, so upgrade {new} and its hall first, and run `qgate upgrade \
+             --confirm`"
         );
         Ok(())
     }

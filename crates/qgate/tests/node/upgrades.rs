@@ -60,6 +60,14 @@ impl Office {
         });
     }
 
+    fn await_refusal(&self, command: &str, words: &str) {
+        eventually(|| {
+            let ran = self.qgate(command);
+            assert_ne!(ran.code, 0, "{ran:?}");
+            ran.err.contains(words).then_some(()).ok_or(format!("{ran:?}"))
+        });
+    }
+
     fn write_through_each_node(&self, first: u16) {
         (0..3).for_each(|node| self.rig.station(node, 0).set(first + node as u16));
     }
@@ -132,9 +140,8 @@ fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
     let first = office.name(0);
     office.await_answer(&format!("verify plant.toml data/{first} data/{last}"), 0, "Intact");
     // An old reader must not call the chain damaged, there or in an archive.
-    // The running node may rename a file under one copy.
-    let copy = format!("cp -rT data/{first}/history shelf");
-    office.shell(&format!("({copy} || {copy}) && cp data/{first}/level shelf"));
+    office.shell("mkdir shelf && touch shelf/qgate-archive");
+    office.await_answer(&format!("archive plant.toml data/{first} --to shelf"), 0, "");
     for place in [&format!("data/{first}"), "shelf"] {
         office.earlier_program(&format!("verify plant.toml {place}")).ends(2, "level 8 for good");
     }
@@ -174,6 +181,54 @@ fn a_node_on_a_new_disk_leaves_the_way_back_open() {
     office.write_through_each_node(3);
     office.restart_and_wait(2, EARLIER);
     office.write_through_each_node(6);
+}
+
+#[test]
+fn a_cell_that_takes_the_place_of_a_removed_one_leaves_the_way_back_open() {
+    let mut office = Office::start_earlier();
+    (0..3).for_each(|node| office.restart_and_wait(node, NEW));
+    let cell = &mut office.rig.plant.cells[0];
+    cell.name = "successor".into();
+    cell.controllers[0].address.port += 1;
+    cell.controllers[0].port += 1;
+    office.save();
+    office.qgate("init plant.toml").succeeds();
+    office.apply("Change").succeeds();
+    office.qgate("status plant.toml");
+    let has_begun =
+        |it: &qgate_admin::Snapshot| it.cell("successor").is_some_and(|it| it.status.level > 0);
+    (0..3).for_each(|node| office.rig.await_snapshot(node, has_begun));
+    assert!(office.rig.cluster.nodes.iter().all(|node| !node.data.join("level").exists()));
+}
+
+#[test]
+fn a_restore_on_the_earlier_program_is_not_accepted_by_the_new_one() {
+    let mut office = Office::start_earlier();
+    for node in &mut office.rig.cluster.nodes {
+        node.kill();
+        node.lose_memo().unwrap();
+        fs::remove_dir_all(&node.data).unwrap();
+    }
+    office.rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
+    office.await_refusal("accept-loss plant.toml --all", "runs an earlier version");
+    office.earlier_program("accept-loss plant.toml --all").succeeds();
+}
+
+#[test]
+fn a_raised_cell_does_not_move_to_a_node_of_an_open_upgrade() {
+    let mut office = Office::plan("--halls 2 --cells 2 --controllers 1", |_| {});
+    (0..6).for_each(|node| office.restart_and_wait(node, node < 3));
+    office.qgate("status plant.toml");
+    office.rig.cluster.wait_until_ready().unwrap();
+    office.restart_and_wait(3, NEW);
+    office.rig.plant.cells[0].nodes[2] = office.name(3);
+    office.rig.plant.cells[0].controllers[0].port += 1;
+    office.save();
+    office.qgate("init plant.toml").succeeds();
+    office.apply("Change").succeeds();
+    let cell = &office.rig.plant.cells[0].name;
+    office.await_refusal(&format!("move plant.toml --cell {cell}"), "and its hall first");
+    assert!(!office.rig.cluster.nodes[3].data.join("level").exists());
 }
 
 #[test]

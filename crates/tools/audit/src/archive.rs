@@ -203,6 +203,12 @@ impl<'a> Archiver<'a> {
                  {archive}/{cell} to start afresh"
             )));
         }
+        // An earlier program would take a confirmed node's records for damage.
+        if let (Some(path), level) = (archive.path(), qgate_store::confirmed_level(data)?)
+            && level > qgate_store::confirmed_level(path)?
+        {
+            qgate_store::confirm_level(path, level)?;
+        }
         let mut heads = BTreeMap::new();
         for cell in source.cells() {
             // Whatever is wrong with a history is reported when its turn comes.

@@ -14,6 +14,8 @@ impl Consensus {
     /// The level of the messages that `peer` may be sent in this session.
     pub fn level_with(&self, peer: PeerIndex) -> u16 {
         let theirs = self.peers[peer].status.map_or(level::OLDEST, |it| it.levels.newest);
+        // No node of a raised cell speaks less, whether or not it has been heard.
+        let theirs = theirs.max(self.log().applied().version());
         theirs.min(level::newest())
     }
 

@@ -82,7 +82,8 @@ pub(crate) struct Supervisor {
     /// Those that an event loop may still have. Freeing them there would stall it.
     former_rules: Vec<Arc<qgate_config::Rules>>,
     births: BirthWatch,
-    started_in_new_hall: bool,
+    /// It has been, at some time since the start.
+    is_of_new_hall: std::cell::Cell<bool>,
     backend: Arc<AdminBackend>,
     admin: qgate_admin::Server,
     _path_checks: qgate_paths::PathWatch,
@@ -184,10 +185,9 @@ impl Supervisor {
             backend,
             admin,
             _path_checks,
-            started_in_new_hall: upgrades::is_of_new_hall(&setup),
+            is_of_new_hall: false.into(),
             _outlines,
         };
-        upgrades::confirm_if_new(&supervisor, &setup);
         upgrades::tell_cells(&supervisor);
         supervisor.apply(&setup)?;
         supervisor.backend.open();
@@ -357,6 +357,7 @@ impl Supervisor {
 
     /// Has the loop run `setup`, or else leaves it as it is.
     fn apply(&mut self, setup: &Arc<Setup>) -> Result<(), Error> {
+        upgrades::confirm_if_new(self, setup);
         let pin = |planned| {
             setup.save_in(&self.options.data)?;
             Ok::<_, Error>(planned)

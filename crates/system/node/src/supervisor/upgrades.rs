@@ -1,9 +1,12 @@
 //! The end of the way back to the program before.
 
+use std::collections::BTreeSet;
+
 use qgate_admin::{Author, BackendError};
 use qgate_cell::Past;
 use qgate_chain::Topic;
 use qgate_chain::level::{self, Levels};
+use qgate_config::keys::Placement;
 
 use super::Supervisor;
 use crate::Error;
@@ -25,16 +28,23 @@ pub(super) fn confirm(node: &Supervisor, level: u16, by: Author) -> Result<(), B
 /// Confirms a node of a new hall, which has no earlier program to go back to.
 pub(super) fn confirm_if_new(node: &Supervisor, setup: &Setup) {
     let mut own = setup.served().cells_of(&setup.name);
-    if is_of_new_hall(setup) && own.all(|cell| setup.past_of(&cell.name) == Past::New) {
+    if !is_of_new_hall(setup) {
+        return;
+    }
+    node.is_of_new_hall.set(true);
+    if own.all(|cell| setup.past_of(&cell.name) == Past::New) {
         raise_unbidden(node, level::newest());
     }
 }
 
-/// Whether no cell of this node or its peers is known to have run.
-pub(super) fn is_of_new_hall(setup: &Setup) -> bool {
-    let plant = setup.served();
-    let mut cells = plant.peers_of(&setup.name).flat_map(|it| plant.cells_of(&it.name)).peekable();
-    cells.peek().is_some() && cells.all(|cell| setup.roster.is_new(&cell.name))
+/// Whether no cell that has ever been on this node or its peers is known to have run.
+fn is_of_new_hall(setup: &Setup) -> bool {
+    let own = setup.served().cells_of(&setup.name);
+    let hall = BTreeSet::from_iter(own.flat_map(|cell| &cell.nodes));
+    let was_here =
+        |it: &Placement| it.nodes.iter().chain(it.former.keys()).any(|it| hall.contains(it));
+    let mut cells = setup.roster.cells().filter(|(_, placement)| was_here(placement));
+    !hall.is_empty() && cells.all(|(cell, _)| setup.roster.is_new(cell))
 }
 
 /// Confirms a node that has got a raised chain without an order, as one on a new disk does. One of a
@@ -44,7 +54,7 @@ pub(super) fn follow_chains(node: &Supervisor) {
     if confirmed == newest {
         return;
     }
-    let follows_peers = node.started_in_new_hall;
+    let follows_peers = node.is_of_new_hall.get();
     let asked = node.loops.iter().map(|it| {
         it.with_engine(move |engine, _| {
             engine.level_of_cells().max(if follows_peers { engine.confirmed_by_peers() } else { 0 })
