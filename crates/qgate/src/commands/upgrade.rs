@@ -92,12 +92,14 @@ fn confirm(client: &Client, survey: &mut Survey<'_>) {
 }
 
 /// The plant's nodes, joined wherever two share a cell.
-fn groups<'a>(plant: &'a Plant, cells: &[Cell]) -> Vec<BTreeSet<&'a str>> {
+fn groups<'a>(plant: &'a Plant, cells: &'a [Cell]) -> Vec<BTreeSet<&'a str>> {
     let mut groups = Vec::from_iter(plant.nodes.iter().map(|it| BTreeSet::from([&*it.name])));
     for cell in cells {
         let joined =
             groups.extract_if(.., |group| cell.nodes.iter().any(|it| group.contains(&**it)));
-        let joined = joined.flatten().collect();
+        // Older files may lack a node that the cell has moved to.
+        let members = cell.nodes.iter().filter(|_| plant.cell(&cell.name).is_some());
+        let joined = joined.flatten().chain(members.map(String::as_str)).collect();
         groups.push(joined);
     }
     groups.sort();

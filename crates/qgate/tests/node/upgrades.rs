@@ -173,6 +173,19 @@ fn a_new_plant_needs_no_confirming() {
 }
 
 #[test]
+fn a_new_hall_is_not_confirmed_beside_an_old_node() {
+    let mut office = Office::plan("--cells 1 --controllers 1", |_| {});
+    (0..3).for_each(|node| office.restart_and_wait(node, node < 2));
+    let has_both = |it: &qgate_admin::Snapshot| it.cells[0].status.silent.is_empty();
+    (0..2).for_each(|node| office.rig.await_snapshot(node, has_both));
+    office.qgate("status plant.toml");
+    office.rig.cluster.wait_until_ready().unwrap();
+    office.restart_and_wait(2, EARLIER);
+    office.write_through_each_node(0);
+    assert!(office.rig.cluster.nodes.iter().all(|node| !node.data.join("level").exists()));
+}
+
+#[test]
 fn a_node_on_a_new_disk_leaves_the_way_back_open() {
     let mut office = Office::start_earlier();
     office.rig.cluster.nodes[2].kill();

@@ -211,11 +211,28 @@ impl Witness {
         }
         let longest = known.clone().map(|head| head.len).filter(|&head| head <= len).max();
         let is_compared = |len| states.iter().any(|(_, state)| state.hashes.contains_key(&len));
+        let (mut heads, mut uncounted) = (BTreeMap::<String, SignedHead>::new(), Vec::new());
+        for (_, state) in &states {
+            for head in state.heads.iter().cloned().map(SignedHead::from) {
+                let last = heads.get(&head.node).or(known.clone().find(|h| h.node == head.node));
+                if last.is_some_and(|last| last.len >= head.len) || head.len > state.len {
+                    continue;
+                } else if signers.signed(&head) {
+                    heads.insert(head.node.clone(), head);
+                } else {
+                    uncounted.push(head);
+                }
+            }
+        }
         let keepers = standing.candidates.iter().filter(|it| it.keeps && it.is_fit);
-        let strangers = keepers.filter(|it| !signers.keys.contains_key(&it.node)).count();
+        let is_stranger = |node| strangers.contains(node) || !signers.keys.contains_key(node);
+        let strangers = keepers.filter(|it| is_stranger(&it.node)).count();
         let blind_spots = [
             (lacks_quorum, "no quorum of its nodes answered"),
-            (strangers >= SIGNERS_MIN, "it has moved; get the key folder's public files again"),
+            (
+                strangers >= SIGNERS_MIN,
+                "it has moved or has new keys; get the key folder's public files again",
+            ),
             (len < standing.owed.max(signed), "no node that answered has its newest records"),
             (
                 !longest.is_none_or(is_compared),
@@ -228,16 +245,6 @@ impl Witness {
         // New heads would take the place of those that have yet to be compared.
         if !longest.is_none_or(is_compared) {
             return Vec::new();
-        }
-        let mut heads = BTreeMap::<String, SignedHead>::new();
-        for (_, state) in states {
-            for head in state.heads.iter().cloned().map(SignedHead::from) {
-                let last = heads.get(&head.node).or(known.clone().find(|h| h.node == head.node));
-                let newer = last.is_none_or(|last| last.len < head.len);
-                if newer && head.len <= state.len && signers.signed(&head) {
-                    heads.insert(head.node.clone(), head);
-                }
-            }
         }
         heads.into_values().collect()
     }

@@ -17,9 +17,9 @@ impl<J: Journal> Engine<J> {
         self.cells.iter().map(|it| it.consensus.log().applied().version()).max().unwrap_or(0)
     }
 
-    /// The highest level that any of its peers has confirmed.
-    pub fn confirmed_by_peers(&self) -> u16 {
-        self.cells.iter().map(|it| it.consensus.confirmed_by_any()).max().unwrap_or(0)
+    /// The levels of the peers that it has heard, once for each cell.
+    pub fn levels_of_peers(&self) -> Vec<qgate_chain::level::Levels> {
+        self.cells.iter().flat_map(|it| it.consensus.levels_of_peers()).collect()
     }
 
     /// Whether this node is a full member of a cell, and its copy has reached a record of this

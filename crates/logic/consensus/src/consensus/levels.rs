@@ -25,10 +25,9 @@ impl Consensus {
         PEERS.into_iter().map(of_peer).fold(host.confirmed_level, u16::min).max(level::OLDEST)
     }
 
-    /// The highest level that a peer has confirmed.
-    pub fn confirmed_by_any(&self) -> u16 {
-        let statuses = PEERS.into_iter().filter_map(|peer| self.peers[peer].status);
-        statuses.map(|it| it.levels.confirmed).max().unwrap_or(0)
+    /// The levels of the peers that it has heard.
+    pub fn levels_of_peers(&self) -> impl Iterator<Item = level::Levels> {
+        PEERS.into_iter().filter_map(|peer| Some(self.peers[peer].status?.levels))
     }
 
     /// As the leader, raises the cell to the level that its three nodes have confirmed.

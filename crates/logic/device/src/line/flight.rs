@@ -113,12 +113,12 @@ impl Flight {
             // This node's clock may be slow.
             let sure_by = due_at - drift(timing.deadline);
             let missing_at = self.arrival.missing_at.max(self.sent_at);
+            let arrived_by = self.arrival.arrived_by.min(step.sockets.now());
             if missing_at > due_at {
-                let late_us = micros(missing_at.since(due_at));
+                // Readers take this for the latest time at which it can have arrived.
+                let late_us = micros(arrived_by.max(missing_at).since(due_at));
                 step.tell(RequestEvent::Late(permit.write, Lateness::Late { late_us }));
-            } else if let arrived_by = self.arrival.arrived_by.min(step.sockets.now())
-                && arrived_by > sure_by
-            {
+            } else if arrived_by > sure_by {
                 let within_us = micros(arrived_by.since(sure_by));
                 step.tell(RequestEvent::Late(permit.write, Lateness::MaybeLate { within_us }));
             }

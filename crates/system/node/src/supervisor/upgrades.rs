@@ -18,6 +18,11 @@ pub(super) fn confirm(node: &Supervisor, level: u16, by: Author) -> Result<(), B
     if level > newest {
         return Err(BackendError::Refused(format!("its program is only of level {newest}")));
     } else if level > confirmed {
+        if !peers_speak(node, level) {
+            return Err(BackendError::Refused(
+                "one of its peers still runs the old program".into(),
+            ));
+        }
         raise(node, level).map_err(|error| BackendError::Failed(error.to_string()))?;
         let Author { person, reason } = by;
         node.note(Topic::Operator, &format!("{person} confirmed level {level}: {reason}"));
@@ -32,7 +37,8 @@ pub(super) fn confirm_if_new(node: &Supervisor, setup: &Setup) {
         return;
     }
     node.is_of_new_hall.set(true);
-    if own.all(|cell| setup.past_of(&cell.name) == Past::New) {
+    if own.all(|cell| setup.past_of(&cell.name) == Past::New) && peers_speak(node, level::newest())
+    {
         raise_unbidden(node, level::newest());
     }
 }
@@ -54,14 +60,23 @@ pub(super) fn follow_chains(node: &Supervisor) {
     if confirmed == newest {
         return;
     }
-    let follows_peers = node.is_of_new_hall.get();
-    let asked = node.loops.iter().map(|it| {
-        it.with_engine(move |engine, _| {
-            engine.level_of_cells().max(if follows_peers { engine.confirmed_by_peers() } else { 0 })
-        })
-    });
-    let highest = Vec::from_iter(asked).iter().filter_map(|it| it.recv().ok()).max();
+    let asked = node.loops.iter().map(|it| it.with_engine(|engine, _| engine.level_of_cells()));
+    let mut highest = Vec::from_iter(asked).iter().filter_map(|it| it.recv().ok()).max();
+    if node.is_of_new_hall.get() && peers_speak(node, newest) {
+        highest = highest.max(levels_of_peers(node).iter().map(|it| it.confirmed).max());
+    }
     raise_unbidden(node, highest.unwrap_or(0).min(newest));
+}
+
+/// A link that is up would hide that an older peer is shut out, until that one restarts. A peer that
+/// has yet to be heard is refused at its greeting, and `status` says so.
+fn peers_speak(node: &Supervisor, level: u16) -> bool {
+    levels_of_peers(node).iter().all(|it| it.newest >= level)
+}
+
+fn levels_of_peers(node: &Supervisor) -> Vec<Levels> {
+    let asked = node.loops.iter().map(|it| it.with_engine(|engine, _| engine.levels_of_peers()));
+    Vec::from_iter(asked).iter().filter_map(|it| it.recv().ok()).flatten().collect()
 }
 
 fn raise_unbidden(node: &Supervisor, level: u16) {

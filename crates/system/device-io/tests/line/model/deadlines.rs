@@ -40,7 +40,10 @@ fn a_write_that_left_late_for_lack_of_a_fence_is_dated_truly_and_marked() {
     rig.network.pause_on_send = 168 * MS;
     let (write, arrival) = (rig.queue_write(1, DEADLINE), now());
     assert_eq!(rig.fate(&write), Fate::Answered);
-    assert_eq!((rig.queue.sent_at.since(arrival), rig.queue.late[&write]), (168 * MS, 118 * MS));
+    assert_eq!(
+        (rig.queue.sent_at.since(arrival), rig.queue.late[&write]),
+        (168 * MS, 118 * MS + MS / 10)
+    );
 }
 
 #[test]
