@@ -38,9 +38,9 @@ const CLOSE_TIME: Duration = Duration::from_millis(50);
 const DIALLED: &str = "a line uses only the sockets that it has dialled";
 const HAS_OPTION: &str = "every TCP socket has this option";
 
-/// When their process dies, the kernel closes them in the ordinary way, and the fence goes on
-/// stopping late writes. It resets those that have carried a write without a fence, and those from
-/// the shared port if a FIN could keep that from the next connection.
+/// When their process dies, the kernel closes them in the ordinary way. It resets those with a write
+/// that it could still repeat, since the fence may not last as long. It also resets those from the
+/// shared port if a FIN could keep that from the next connection.
 pub struct TcpSockets {
     registry: Arc<Registry>,
     token_of: Box<dyn Fn(SocketId) -> Token + Send>,
@@ -80,14 +80,32 @@ struct Open {
     is_shared: bool,
     is_established: bool,
     is_silenced: bool,
-    /// Nothing but a reset would stop a late request, and it has yet to carry one that matters.
-    is_unguarded: bool,
+    at_death: AtDeath,
+}
+
+/// What the kernel does with a socket if its process dies.
+#[derive(Clone, Copy, PartialEq)]
+enum AtDeath {
+    Close,
+    ResetUntilAcknowledged,
+    Reset,
 }
 
 impl Open {
     fn guard_by_reset(&mut self) {
-        if std::mem::take(&mut self.is_unguarded) {
+        if self.at_death == AtDeath::Close {
             reset_on_close(&self.stream).expect(HAS_OPTION);
+            self.at_death = AtDeath::ResetUntilAcknowledged;
+        }
+    }
+
+    /// A reset ends some devices' servers, so it's called off as soon as nothing can be repeated.
+    fn end_guard(&mut self) {
+        if self.at_death == AtDeath::ResetUntilAcknowledged
+            && sys::unacknowledged_bytes(&self.stream) == 0
+        {
+            SockRef::from(&self.stream).set_linger(None).expect(HAS_OPTION);
+            self.at_death = AtDeath::Close;
         }
     }
 }
@@ -251,7 +269,7 @@ impl TcpSockets {
         &mut self,
         id: SocketId,
         mut stream: TcpStream,
-        Aim { address, route, guard, interface }: Aim,
+        Aim { address, route, interface, .. }: Aim,
         is_shared: bool,
     ) -> io::Result<()> {
         self.register(id, &mut stream, Interest::READABLE | Interest::WRITABLE)?;
@@ -270,7 +288,7 @@ impl TcpSockets {
             is_shared,
             is_established: false,
             is_silenced: false,
-            is_unguarded: guard != Guard::Fence,
+            at_death: AtDeath::Close,
         });
         Ok(())
     }
@@ -374,6 +392,7 @@ impl Sockets for TcpSockets {
             && (may_close_first || open.to.is_ipv6() || !qgate_address::can_free_ports())
         {
             reset_on_close(&open.stream)?;
+            open.at_death = AtDeath::Reset;
         }
         if open.is_shared && (is_established || error.is_some()) {
             (self.is_shared_unanswered, self.first_abandoned) = (false, None);
@@ -441,6 +460,7 @@ impl Sockets for TcpSockets {
         let len = rustix::net::recv(&*stream, spare_capacity(input), RecvFlags::empty())?.0;
         traffic.received += len as u64;
         self.may_close_first |= len == 0;
+        self.get_mut(id).end_guard();
         Ok(len)
     }
 
