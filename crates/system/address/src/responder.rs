@@ -215,6 +215,10 @@ impl Responder {
             let ports = self.lookout.outlook.openings.gate_ports(*from.ip());
             for port in ports.filter(|it| it.transport == Transport::Tcp) {
                 from.set_port(port.number);
+                // A firewall may drop the answer. The first tickles don't wait for this call.
+                if sequence > 0 {
+                    _ = qgate_netlink::resume_connection(to, from);
+                }
                 _ = socket.send(Frame { packet: Packet::Tickle { from, to, sequence }, ..frame });
             }
         }

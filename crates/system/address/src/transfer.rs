@@ -23,6 +23,9 @@ const SACK: (u32, u8) = (4, 2);
 const TIMESTAMPS: (u32, u8) = (8, 1);
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE_WAIT: u8 = 8;
+/// Linux takes no `TCP_MAXSEG` outside these.
+const TCP_MIN_MSS: u32 = 88;
+const MAX_TCP_WINDOW: u32 = 32_767;
 
 /// Describes a connection that the kernel knows as `info`. From now on its close is silent, and it
 /// can be read only [`while_unparked`].
@@ -65,9 +68,8 @@ pub fn adopt_on(
     state: &SocketState,
 ) -> io::Result<Socket> {
     let SocketState { station, segment_max, scales, timestamp, has_sack, .. } = *state;
-    // If it has been here before, a firewall would take its new numbers for invalid.
     if let (SocketAddr::V4(from), SocketAddr::V4(to)) = (station, address) {
-        _ = qgate_netlink::forget_connection(from, to);
+        _ = qgate_netlink::resume_connection(from, to);
     }
     silence(&socket)?;
     for (queue, sequence) in QUEUES.into_iter().zip(state.sequences) {
@@ -78,6 +80,8 @@ pub fn adopt_on(
     if scales.is_none() {
         set(&socket, libc::TCP_WINDOW_CLAMP, &[u16::MAX.into()])?;
     }
+    // The options below come too late for the size that the kernel works out as it connects.
+    set(&socket, libc::TCP_MAXSEG, &[segment_max.clamp(TCP_MIN_MSS, MAX_TCP_WINDOW)])?;
     socket.set_freebind_v4(true)?;
     socket.bind(&address.into())?;
     socket.connect(&station.into())?;

@@ -26,7 +26,7 @@ pub use self::changes::Changes;
 pub use self::firewall::Firewall;
 pub use self::orphans::{end_orphan, marks_of_sending_orphans};
 pub use self::policies::Policies;
-pub use self::tracking::forget_connection;
+pub use self::tracking::{forget_connection, resume_connection};
 
 /// Linux gives loopback this index in every network namespace.
 pub const LOOPBACK_INDEX: u32 = 1;
