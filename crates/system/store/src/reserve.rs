@@ -15,9 +15,10 @@ const RESERVE_BYTES: u64 = 64 << 10;
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 
-/// Gives `file` one, durably, if its file system keeps such blocks.
+/// Gives `file` one, durably, if its file system keeps such blocks. Btrfs forgets those of a
+/// file that has been renamed, if the power fails before that file's next sync.
 pub(crate) fn add(file: &File) -> io::Result<()> {
-    if !is_in(&file.metadata()?) && try_on(file)? { file.sync_all() } else { Ok(()) }
+    if is_in(&file.metadata()?) || try_on(file)? { file.sync_all() } else { Ok(()) }
 }
 
 /// Gives `file` one, and says whether that shows.
