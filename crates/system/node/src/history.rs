@@ -10,17 +10,10 @@ use qgate_config::NodeSecret;
 use qgate_config::keys::Marks;
 use qgate_history::SignedHead;
 use qgate_store::{Network, Services, Store, Stream};
-use socket2::SockRef;
 
 use crate::setup::SharedSetup;
-use crate::transport::Trusted;
 use crate::transport::handshake::{self, Inbound, Purpose};
-
-/// Bounds the history that is on its way to a peer, and so what a live packet can queue behind:
-/// with the kernel's doubling, 5 ms of a 100 Mbit/s link.
-const SEND_BUFFER_BYTES: usize = 32 << 10;
-/// With room for fewer of a link's segments, the sender would wait out delayed acknowledgements.
-const SEND_SEGMENTS_MIN: usize = 4;
+use crate::transport::{Paced, Trusted};
 
 /// Catch-up, the exchange of signed heads, and scrubbing.
 #[derive(Clone)]
@@ -54,10 +47,9 @@ impl HistoryServices {
 
     /// Serves a peer's connection until it ends, on the caller's thread.
     pub(crate) fn serve(&self, peer: &str, stream: Inbound) {
-        let socket = SockRef::from(&stream.sock);
-        let bytes = |segment| SEND_BUFFER_BYTES.max(SEND_SEGMENTS_MIN * segment as usize);
-        if socket.tcp_mss().and_then(|mss| socket.set_send_buffer_size(bytes(mss))).is_ok() {
-            self.services.serve(peer, Trusted::new(stream, peer, &self.setup));
+        let (socket, trusted) = (stream.sock.try_clone(), Trusted::new(stream, peer, &self.setup));
+        if let Ok(paced) = socket.and_then(|socket| Paced::new(trusted, socket)) {
+            self.services.serve(peer, paced);
         }
     }
 
