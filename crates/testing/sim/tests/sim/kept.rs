@@ -244,7 +244,7 @@ fn a_write_that_a_holder_has_refused_after_long_being_alone_goes_to_no_heir() {
 // Open bug 3125.
 #[should_panic(expected = "which had been dropped")]
 fn the_retry_of_a_write_that_was_dropped_before_a_takeover_runs_after_it() {
-    for (_, mut world) in cells(4) {
+    for (_, mut world) in cells(32) {
         // Only a long count of ids shows that an equal frame is a retry.
         for _ in 0..260 {
             world.poll_floating(0).unwrap();
@@ -254,6 +254,10 @@ fn the_retry_of_a_write_that_was_dropped_before_a_takeover_runs_after_it() {
         world.poll_floating(0).unwrap();
         let write = world.write_floating(0).unwrap();
         world.run_for(ms(100));
+        // Only some of the writes that the seeds draw are dropped.
+        if deliveries(world.history(), write) > 0 {
+            continue;
+        }
         world.poll_floating(0).unwrap();
         world.run_for(ms(20));
         world.inject(Fault::Kill(A, Moment::Now), ms(500));
