@@ -5,6 +5,7 @@ import os
 import select
 import struct
 import time
+from collections.abc import Callable
 
 from .case import background, shell
 from .network import plug
@@ -93,3 +94,26 @@ def plug_slow(host: str, address: str, bits_per_second: int, delay: float) -> li
     background(relay, wired, air)
     background(relay, air, wired)
     return sizes
+
+
+def put_far_from_peers(node: str, delay: Callable[[], float]) -> None:
+    """A node's IP packets to and from the plant's other two take `delay()` seconds."""
+    shell(f"ip link add far up type bridge; ip link set {node}-eth0 master far")
+
+    def relay(source: int, target: int) -> None:
+        kept: list[tuple[float, bytes]] = []
+        while True:
+            wait = max(0, kept[0][0] - time.monotonic()) if kept else None
+            if select.select([source], [], [], wait)[0]:
+                frame = os.read(source, 2048)
+                # The nodes have the first three addresses.
+                if frame[12:14] == IPV4 and max(frame[29], frame[33]) <= 3:
+                    kept.append((time.monotonic() + delay(), frame))
+                else:
+                    os.write(target, frame)
+            while kept and kept[0][0] <= time.monotonic():
+                os.write(target, kept.pop(0)[1])
+
+    near, far = tap("front"), tap("far")
+    background(relay, near, far)
+    background(relay, far, near)

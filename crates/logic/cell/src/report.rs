@@ -49,6 +49,9 @@ pub struct CellStatus {
     /// Whether this node stalls so much more than its peers that it gives them the cell's work.
     #[serde(default)]
     pub keeps_stalling: bool,
+    /// Whether it does so because both of its links are slow, and theirs isn't.
+    #[serde(default)]
+    pub is_distant: bool,
     /// The controllers that this node failed to reach in the last minute.
     pub unreached: Vec<String>,
     /// The last revision of the plant that this node knows the chain to have.

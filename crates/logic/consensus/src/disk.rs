@@ -149,7 +149,8 @@ impl Disk {
         now < self.slow_until
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    /// Whether so much awaits its flush that nothing more should be added.
+    pub fn is_full(&self) -> bool {
         self.bytes > BACKLOG_BYTES_MAX
     }
 

@@ -26,7 +26,7 @@ pub use consensus::{Change, Consensus, Entry, Log, TRAIL_KEY, last_loss};
 pub use disk::{Disk, Urgency};
 pub use host::{Host, Identity};
 pub use journal::{Ballot, Journal, KeptKey, Lateness, NoDisk, Progress, Restored};
-pub use link::{Awaited, ClockBound, Link};
+pub use link::{Awaited, ClockBound, FULL_FOR, Link};
 pub use priority::Priority;
 pub use qgate_types::Fifo;
 pub use qgate_types::{
@@ -34,6 +34,6 @@ pub use qgate_types::{
 };
 pub use qgate_types::{CellId, CellKey, CellNumber, PEERS, PeerId, PeerIndex, third};
 pub use qgate_types::{Instant, Now, drift, micros};
-pub use report::{DeclareError, Doubt, MoveError, Parting, Past, Phase, RestartWait};
+pub use report::{DeclareError, Doubt, MoveError, Parting, Past, Phase, RestartWait, Slowness};
 pub use stalls::Stalls;
 pub use status::{Cable, Connectivity, ControllerSet, Fitness, Health, Status};

@@ -14,6 +14,17 @@ pub enum Phase {
     Halted,
 }
 
+/// Why a commit takes too long at one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slowness {
+    /// It stands still again and again.
+    Stalls,
+    /// Even its quicker link takes too long.
+    Links,
+    /// Its flushes have stalled of late.
+    Disk,
+}
+
 /// The last word of a full member that has left its cell, for the node that takes its place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parting {

@@ -154,10 +154,10 @@ pub struct Health {
     pub fitness: Fitness,
     /// The state of its links.
     pub connectivity: Connectivity,
-    /// Whether its own cable loses packets.
+    /// Whether its own cable loses or delays packets.
     pub cable: Cable,
-    /// It stands still again and again, and its peers don't.
-    pub keeps_stalling: bool,
+    /// A commit would take [too long](crate::Slowness) there.
+    pub is_slow: bool,
     /// Whether it has a leader to send requests to.
     pub has_leader: bool,
     /// The sender hears the third node, which has no leader.
@@ -200,10 +200,10 @@ pub enum Connectivity {
     Steady,
 }
 
-/// What a node's lost packets say of its own cable, worst first.
+/// What a node's links say of its own cable, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cable {
-    /// Both of its links keep losing packets.
+    /// Both of its links keep losing packets, or both are slow.
     Bad,
     /// There is too little evidence either way.
     Doubtful,
@@ -218,7 +218,7 @@ pub struct ControllerSet(u64);
 
 impl Status {
     /// Whether its sender may be one of two nodes that serve the cell.
-    pub fn may_be_in_a_quorum(&self) -> bool {
+    pub(crate) fn may_be_in_a_quorum(&self) -> bool {
         matches!(self.role, Role::Follower { .. } | Role::Leader { .. })
     }
 }

@@ -5,8 +5,10 @@ use qgate_chain::{DecodeError, Hash};
 use qgate_types::{CellId, CellKey, CellNumber, Instant};
 use serde::{Deserialize, Serialize};
 
-/// No packet is longer.
-pub const PACKET_BYTES_MAX: usize = 128 << 10;
+/// A node refuses a longer packet. The lists of a cell with all of a plant's controllers fit.
+pub const PACKET_BYTES_MAX: usize = 2 << 20;
+/// A packet that has grown to this length takes no further cell's share.
+pub const PACKET_BYTES_AMPLE: usize = 64 << 10;
 /// One cell's share of a packet, so that a hot or lagging cell can't hold up the rest.
 pub const SHARE_BYTES: usize = 16 << 10;
 

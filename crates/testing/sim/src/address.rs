@@ -167,6 +167,14 @@ impl World {
         self.env.addresses.floating_at.get(&controller).copied()
     }
 
+    /// Whether any process of `node` would announce a floating address as its holder.
+    pub fn announces_floating(&self, node: NodeIndex) -> bool {
+        self.env.addresses.claims.iter().any(|(&(address, process), it)| {
+            matches!((address, it.claim), (Shared::Floating { .. }, Claim::Holder { .. }))
+                && self.host_of(process) == Some(node)
+        })
+    }
+
     /// Whether any process of `node` would speak for a cell's source address.
     pub fn claims_source(&self, node: NodeIndex) -> bool {
         self.env.addresses.claims.iter().any(|(&(address, process), it)| {

@@ -59,6 +59,10 @@ pub enum Fault {
     HoldLink(NodeIndex, NodeIndex),
     /// Both ends see their connection break, and can't send until it's back.
     ResetLink(NodeIndex, NodeIndex),
+    /// This node's packets to and from its peers take so much longer.
+    Delay(NodeIndex, Duration),
+    /// This node's copy of a peer's history doesn't end.
+    StallHistory(NodeIndex),
     /// All links lose, repeat, delay and reorder packets.
     Degrade(LinkQuality),
     /// A controller takes requests in, but works on them only at the end.
@@ -111,6 +115,7 @@ impl Fault {
     fn aftermath(self) -> Duration {
         match self {
             Self::Degrade(_) => REORDERED_BY_MAX,
+            Self::Delay(_, delay) => delay,
             Self::Replace(..) => REPLACED_RUNS_FOR,
             _ => Duration::ZERO,
         }
@@ -130,6 +135,7 @@ impl Fault {
             | Self::DeclareLost(node)
             | Self::Isolate(node)
             | Self::Unplug(node)
+            | Self::Delay(node, _)
             | Self::StallCable(node) => node == one || node == other,
             Self::CutOneWay(a, b)
             | Self::CutLink(a, b)
@@ -140,6 +146,7 @@ impl Fault {
             | Self::Slew(..)
             | Self::CutStations(_)
             | Self::StallDisk(_)
+            | Self::StallHistory(_)
             | Self::StallPath(_)
             | Self::StallSide(_)
             | Self::StallController(_)
@@ -221,6 +228,12 @@ impl World {
                 self.give_to_machine(a, Input::LinkDown { peer: self.machines[b].name });
                 self.give_to_machine(b, Input::LinkDown { peer: self.machines[a].name });
             }
+            Fault::Delay(node, delay) => {
+                for peer in others(node) {
+                    self.both_ways(node, peer, |link| link.delay = (delay, until));
+                }
+            }
+            Fault::StallHistory(node) => self.env.network.history_stalled_until[node] = until,
             Fault::Degrade(links) => self.env.network.degraded = Some((links, until)),
             Fault::StallController(plc) => self.env.field.controllers[plc].stall(until),
             Fault::MuteController(plc) => self.env.field.controllers[plc].silent_until = until,

@@ -38,6 +38,8 @@ pub(crate) struct Network {
     pub(crate) cable_stalled_until: [Time; 3],
     /// Until then, no packet passes between a node and the stations.
     pub(crate) stations_cut_until: [Time; 3],
+    /// Until then, a node gets no history from a peer.
+    pub(crate) history_stalled_until: [Time; 3],
     /// The share of the stations' packets that is lost, until some time.
     pub(crate) station_loss: (f64, Time),
     /// A quality that replaces the usual until some time.
@@ -53,6 +55,8 @@ pub(crate) struct Link {
     pub(crate) held_until: Time,
     /// Until then, the sender's socket has no room.
     pub(crate) full_until: Time,
+    /// Packets take so much longer, until some time.
+    pub(crate) delay: (Duration, Time),
     last_arrival: Time,
 }
 
@@ -134,6 +138,7 @@ impl Env {
         }
         let arrival = self.now + self.about(links.latency);
         let link = self.network.link(from.node, to.node);
+        let arrival = if self.now < link.delay.1 { arrival + link.delay.0 } else { arrival };
         link.last_arrival = arrival.max(link.last_arrival).max(held_until);
         let in_order = link.last_arrival;
         self.at(in_order, Action::Packet { from, to, bytes });

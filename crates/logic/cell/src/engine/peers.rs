@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_consensus::wire::{self, LinkMessage, PACKET_BYTES_MAX, PacketError, Subject};
+use qgate_consensus::wire::{self, LinkMessage, PACKET_BYTES_AMPLE, PacketError, Subject};
 use qgate_consensus::{
     Awaited, CellId, CellNumber, Instant, Journal, Link, Now, PeerId, PeerIndex, Priority,
 };
@@ -82,8 +82,7 @@ impl<J: Journal> Engine<J> {
         if host.link(peer).due_at(&host.timing) > now.instant {
             return false;
         }
-        // A cell may overshoot its share, but by far less than the other half.
-        let limit = out.len() + PACKET_BYTES_MAX / 2;
+        let limit = out.len() + PACKET_BYTES_AMPLE;
         if host.link_mut(peer).start_packet(now.instant, out) {
             while out.len() < limit
                 && let Some(cell) = host.link_mut(peer).listed.pop_front()

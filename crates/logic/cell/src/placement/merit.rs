@@ -25,7 +25,7 @@ const FOLLOWING_GAP: Duration = TIMEOUT_MIN.checked_div(2).expect("not by zero")
 /// What speaks for a node, weightiest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Merit {
-    runs_without_stalls: bool,
+    commits_in_time: bool,
     has_good_cable: bool,
     /// Nearly all requests arrive there. That says nothing of an address, which takes its own along.
     has_the_stations: bool,
@@ -39,13 +39,13 @@ struct Merit {
 
 impl Merit {
     fn soundness(self) -> (bool, bool) {
-        (self.runs_without_stalls, self.has_good_cable)
+        (self.commits_in_time, self.has_good_cable)
     }
 }
 
 impl Situation {
-    pub(crate) fn has_stalling_node(&self) -> bool {
-        self.nodes().any(|it| it.health.keeps_stalling)
+    pub(crate) fn has_slow_node(&self) -> bool {
+        self.nodes().any(|it| it.health.is_slow)
     }
 
     /// Whether the cell has floating addresses, and `node` has them all.
@@ -106,7 +106,7 @@ impl Situation {
         let better = if has_it { Cable::Sound } else { Cable::Doubtful };
         let is_bad = health.cable == Cable::Bad && self.nodes().any(|it| it.health.cable >= better);
         Some(Merit {
-            runs_without_stalls: !health.keeps_stalling,
+            commits_in_time: !health.is_slow,
             has_good_cable: !is_bad,
             has_the_stations: false,
             is_home: health.rank == 0 && self.can_gather[node],
@@ -128,6 +128,7 @@ impl Situation {
             && self.node(node).is_some_and(|Node { health, trust, .. }| {
                 *trust >= with
                     && health.fitness == Fitness::Fit
+                    && !health.is_slow
                     && health.connectivity >= connectivity
                     && health.unreached.count() <= ours.unreached.count()
                     && (ours.lacks_source || !health.lacks_source)

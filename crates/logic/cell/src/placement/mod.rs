@@ -13,6 +13,7 @@ mod tests;
 
 use std::time::Duration;
 
+pub(crate) use qgate_consensus::FULL_FOR;
 use qgate_consensus::{Consensus, ControllerSet, Health, PeerIndex};
 
 pub(crate) use self::load::Load;
@@ -24,8 +25,9 @@ use crate::host::Host;
 pub(crate) const MOVE_GAP: Duration = Duration::from_millis(50);
 /// The same after a node's first address. By then it has found out if the stations don't reach it.
 pub(crate) const TRIAL_GAP: Duration = Duration::from_millis(700);
-/// A node counts as full for this long after its stations' requests had to wait for it.
-pub(crate) const FULL_FOR: Duration = Duration::from_secs(1);
+/// A slow node gives up its addresses after this long, even if their stations will notice. One hiccup
+/// of a disk counts against it for less.
+pub(crate) const SLOW_HOLDER_WAIT: Duration = Duration::from_millis(1_500);
 /// How long a leader that is leaving stays for a slow controller's requests. A stop has 3 s in all.
 pub(crate) const LEAVING_WAIT_MAX: Duration = Duration::from_millis(2_500);
 /// How much of that it waits for a lull, before it makes one.

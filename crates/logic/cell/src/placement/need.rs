@@ -9,7 +9,7 @@ use super::{LEAVING_WAIT_MAX, Situation};
 /// Why a follower must lead, from the weakest need to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
-    HasABetterDisk,
+    CommitsInTime,
     ReachesMoreControllers,
     /// It alone can reach both other nodes.
     Bridges,
@@ -22,12 +22,12 @@ impl Situation {
     pub(crate) fn needed_leader(&self) -> Option<PeerIndex> {
         let claim = |peer: PeerIndex| {
             let health = self.followers[peer]?.health;
-            let Health { fitness, connectivity, rank, lacks_source, .. } = health;
+            let Health { fitness, connectivity, rank, lacks_source, is_slow, .. } = health;
             let need = self.need_for(peer, &health).filter(|&it| !self.puts_off(it))?;
             let connectivity = connectivity.min(Connectivity::Both);
             // Any other would pass the lead on to the node with the addresses, in a second election.
             let held = self.addresses_held[peer];
-            Some((need, !lacks_source, fitness, connectivity, held, Reverse(rank), peer))
+            Some((need, !lacks_source, fitness, !is_slow, connectivity, held, Reverse(rank), peer))
         };
         PEERS.into_iter().filter_map(claim).max().map(|(.., peer)| peer)
     }
@@ -55,13 +55,15 @@ impl Situation {
         {
             Some(Need::ReachesMoreControllers)
         } else {
-            let is_better = (ours.fitness, theirs.fitness) == (Fitness::SlowDisk, Fitness::Fit);
-            (is_better && theirs.connectivity >= Connectivity::Both).then_some(Need::HasABetterDisk)
+            let is_better = ours.is_slow && !theirs.is_slow && theirs.fitness == Fitness::Fit;
+            (is_better && theirs.connectivity >= Connectivity::Both).then_some(Need::CommitsInTime)
         }
     }
 
     fn puts_off(&self, need: Need) -> bool {
-        self.has_slow_request
-            && self.leaving_for.map_or(need == Need::HasABetterDisk, |it| it < LEAVING_WAIT_MAX)
+        // Two followers can commit without the leader's disk.
+        let can_wait =
+            need == Need::CommitsInTime && self.leader.health.fitness == Fitness::SlowDisk;
+        self.has_slow_request && self.leaving_for.map_or(can_wait, |it| it < LEAVING_WAIT_MAX)
     }
 }

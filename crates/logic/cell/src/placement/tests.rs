@@ -11,7 +11,7 @@ fn healthy(rank: u8) -> Node {
         fitness: Fitness::Fit,
         connectivity: Connectivity::Steady,
         cable: Cable::Sound,
-        keeps_stalling: false,
+        is_slow: false,
         has_leader: true,
         bridges: false,
         lacks_source: false,
@@ -202,7 +202,7 @@ fn no_state_of_the_nodes_makes_anything_swing() {
         let machines = [0, 1, 2].map(|rank| {
             let mut node = healthy(rank);
             node.health.cable = [Cable::Bad, Cable::Doubtful, Cable::Sound][digit(3)];
-            node.health.keeps_stalling = digit(2) == 0;
+            node.health.is_slow = digit(2) == 0;
             node.trust = [Trust::Nothing, Trust::Lead, Trust::Addresses][digit(3)];
             node.is_full = digit(2) == 0;
             Machine { node, load: [0, 50, 400, 5_000][digit(4)], can_carry: digit(2) == 0 }

@@ -58,6 +58,7 @@ pub(crate) struct Replica {
     handovers: u64,
     handed_over_at: Instant,
     leaving_since: Option<Instant>,
+    slow_since: Option<Instant>,
     /// By [`NodeIndex`](crate::placement::NodeIndex).
     probations: [Probation; 3],
     /// What [`Host::slept`] was when those were last brought up to date.
@@ -105,6 +106,7 @@ impl Replica {
             handovers: 0,
             handed_over_at: Instant::default(),
             leaving_since: None,
+            slow_since: None,
             probations: [Probation::new(host.instant()); 3],
             slept: host.slept,
         }
@@ -174,8 +176,8 @@ impl Replica {
             self.gate.ingress.note(host, Topic::LossAccepted, "heard that a loss was accepted");
             self.gate.serve_stations(host, &mut self.consensus);
         }
-        let Gate { ingress, egress, addresses, .. } = &mut self.gate;
-        addresses.advance(host, &mut self.consensus, ingress, &egress.controllers);
+        let is_slow = self.has_long_been_slow(host);
+        self.gate.advance_addresses(host, &mut self.consensus, is_slow);
         self.watch_addresses(host);
         let route = self.gate.route();
         let is_barred = self.may_be_released(host);
@@ -499,7 +501,9 @@ impl Replica {
         let links = PEERS.map(|peer| &host.link(self.consensus.peer_id(peer)).liveness);
         let connectivity = if !links.iter().all(|link| link.is_alive()) {
             Connectivity::Partial
-        } else if fitness == Fitness::Fit && PEERS.iter().all(|&it| self.has_steady_link(host, it))
+        } else if fitness == Fitness::Fit
+            && !self.consensus.doubts_links(host)
+            && PEERS.iter().all(|&it| self.has_steady_link(host, it))
         {
             Connectivity::Steady
         } else {
@@ -513,8 +517,8 @@ impl Replica {
             rank: self.consensus.rank(),
             fitness,
             connectivity,
-            cable: self.cable(host),
-            keeps_stalling: self.keeps_stalling(host),
+            cable: self.consensus.cable(host),
+            is_slow: self.is_slow(host),
             has_leader: route.has_leader(),
             bridges: third_is_stranded
                 && route.term_at(peer).is_some()

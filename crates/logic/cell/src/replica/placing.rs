@@ -37,8 +37,8 @@ impl Replica {
             // The end of a request is mere traffic, and wouldn't bring the cell back here.
             let again_at = now + host.timing.beat();
             host.advance_at(again_at);
-        } else if !self.has_stations() || situation.has_stalling_node() {
-            // Each further stall costs more than moves in a crowd do.
+        } else if !self.has_stations() || situation.has_slow_node() {
+            // A slow node costs more than moves in a crowd do.
             self.move_by_choice(host, &situation);
         } else if situation.better_leader().is_some_and(|it| situation.holds_addresses(it)) {
             // The cell has had its turn, when its addresses moved.
@@ -181,7 +181,7 @@ impl Replica {
         let are_lost = absences.map(|it| it.is_some_and(|since| host.has_come(since + grace)));
         let pause = host.slept - std::mem::replace(&mut self.slept, host.slept);
         let was_away = pause >= grace || are_lost == [true; 2];
-        let own = match was_away || self.keeps_stalling(host) {
+        let own = match was_away || self.is_slow(host) {
             true => Conduct::Failed,
             false => conduct(self.consensus.fitness(host)),
         };
@@ -202,8 +202,8 @@ impl Replica {
     /// How a peer that is there is doing, if it has said.
     fn conduct_of(&self, host: &Host, peer: PeerIndex) -> Option<Conduct> {
         let health = self.consensus.known(peer)?.health;
-        let is_at_fault = (health.cable, self.cable(host)) == (Cable::Bad, Cable::Sound)
-            || health.keeps_stalling
+        let is_at_fault = (health.cable, self.consensus.cable(host)) == (Cable::Bad, Cable::Sound)
+            || health.is_slow
             || health.unreached.intersects(self.gate.controllers().reached());
         Some(match self.consensus.member(peer) {
             None => Conduct::Unready,
@@ -212,21 +212,23 @@ impl Replica {
         })
     }
 
-    pub(super) fn cable(&self, host: &Host) -> Cable {
-        Cable::behind(PEERS.map(|peer| host.link(self.consensus.peer_id(peer))))
+    pub(super) fn is_slow(&self, host: &Host) -> bool {
+        self.consensus.slowness(host).is_some()
     }
 
-    pub(super) fn keeps_stalling(&self, host: &Host) -> bool {
-        let peers = PEERS.map(|peer| &host.link(self.consensus.peer_id(peer)).stalls);
-        host.stalls.stand_out(host.instant(), peers)
+    /// Whether it has been so for long enough to give up every address.
+    pub(super) fn has_long_been_slow(&mut self, host: &mut Host) -> bool {
+        let now = host.instant();
+        self.slow_since = self.is_slow(host).then(|| self.slow_since.unwrap_or(now));
+        self.slow_since.is_some_and(|since| host.has_come(since + placement::SLOW_HOLDER_WAIT))
     }
 
-    /// Whether the link to `peer` is likely to stay up. A node that keeps stalling breaks both of
+    /// Whether the link to `peer` is likely to stay up. A slow node may break both of
     /// its own, which must not keep the other two from taking its work.
     pub(super) fn has_steady_link(&self, host: &Host, peer: PeerIndex) -> bool {
         host.link(self.consensus.peer_id(peer)).liveness.is_steady(host.instant())
-            || self.keeps_stalling(host)
-            || self.consensus.known(peer).is_some_and(|it| it.health.keeps_stalling)
+            || self.is_slow(host)
+            || self.consensus.known(peer).is_some_and(|it| it.health.is_slow)
     }
 
     pub(super) fn measure_load(&mut self, host: &mut Host) {

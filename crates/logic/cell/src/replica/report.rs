@@ -1,6 +1,6 @@
 //! The operator's view of one cell.
 
-use qgate_consensus::{Fitness, Instant, PEERS, Phase, third};
+use qgate_consensus::{Fitness, Instant, PEERS, Phase, Slowness, third};
 
 use super::Replica;
 use crate::gate::Route;
@@ -51,7 +51,8 @@ impl Replica {
             revision: revisions::last_in(self.consensus.log().applied()),
             wanted_revision: self.gate.revisions.wanted(&self.consensus),
             awaits_third_node: self.gate.revisions.awaits_third(&self.consensus),
-            keeps_stalling: self.keeps_stalling(host),
+            keeps_stalling: consensus.slowness(host) == Some(Slowness::Stalls),
+            is_distant: consensus.slowness(host) == Some(Slowness::Links),
             unreached: self.gate.controllers().unreached_names(host.instant()),
             counters: Counters { terms_led, handovers, ..self.gate.counters() },
         }
@@ -95,6 +96,9 @@ impl Replica {
 
     /// Whether a write has waited far too long to commit, as when two disks have stalled.
     pub(super) fn is_stuck(&self, host: &Host) -> bool {
+        if !self.consensus.follows_log(host) {
+            return self.gate.commit_wait() > host.timing.stall();
+        }
         let log = self.consensus.log();
         let mut expiries = (log.commit_len()..log.urgent_len()).map(|it| log.expires_at(it));
         let first = expiries.find(|&expires| expires != Instant::default());

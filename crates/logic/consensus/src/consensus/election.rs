@@ -27,6 +27,7 @@ const LAG_MAX: u64 = 2048;
 struct PreCandidate<'a> {
     name: &'a str,
     fitness: Fitness,
+    is_slow: bool,
     end: LogEnd,
     rank: u8,
 }
@@ -206,18 +207,21 @@ impl Consensus {
     /// How this node compares with the others that lack a leader.
     fn prospects(&self, host: &Host) -> Prospects {
         let (end, rank) = (self.log().end(), self.rank);
-        let me = PreCandidate { name: &host.identity.name, fitness: self.fitness(host), end, rank };
+        let (fitness, is_slow) = (self.fitness(host), self.slowness(host).is_some());
+        let me = PreCandidate { name: &host.identity.name, fitness, is_slow, end, rank };
         let peers = self.present(host).filter_map(|(peer, status)| {
             let Role::PreCandidate(end) = status.role else { return None };
-            let Health { fitness, rank, .. } = status.health;
-            Some(PreCandidate { name: self.peer_name(host, peer), fitness, end, rank })
+            let Health { fitness, is_slow, rank, .. } = status.health;
+            Some(PreCandidate { name: self.peer_name(host, peer), fitness, is_slow, end, rank })
         });
         let all = peers.chain([me]);
         let can_win = |node: &PreCandidate<'_>| {
             all.clone().any(|voter| voter.name != node.name && voter.end <= node.end)
         };
         let winners = all.clone().filter(can_win);
-        match winners.max_by_key(|it| (it.fitness, it.end, Reverse(it.rank), Reverse(it.name))) {
+        let best = winners
+            .max_by_key(|it| (it.fitness, !it.is_slow, it.end, Reverse(it.rank), Reverse(it.name)));
+        match best {
             Some(best) if best.name == me.name => Prospects::Best,
             _ if can_win(&me) => Prospects::SecondBest,
             _ => Prospects::None,

@@ -15,6 +15,7 @@ mod membership;
 mod recovery;
 mod replication;
 mod restart;
+mod speed;
 mod storage;
 mod streaming;
 mod succession;
@@ -385,6 +386,14 @@ impl Consensus {
             since.is_none_or(|it| it != Instant::default() && host.instant() < it + PATIENCE)
         };
         PEERS.into_iter().filter(is_about).filter_map(|peer| Some((peer, self.member(peer)?)))
+    }
+
+    /// Whether a peer that is in touch says that it's in no quorum, as one does that is recovering.
+    /// What it says as a link returns may be from the start of the cut.
+    pub fn hears_of_no_quorum(&self, host: &Host) -> bool {
+        let alive_for = |peer| host.link(self.peer_id(peer)).liveness.alive_for(host.instant());
+        let in_touch = PEERS.into_iter().filter(|&peer| alive_for(peer) >= PATIENCE);
+        in_touch.filter_map(|peer| self.known(peer)).any(|it| !it.may_be_in_a_quorum())
     }
 
     fn lead(&self) -> Option<&Lead> {

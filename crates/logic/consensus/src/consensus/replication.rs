@@ -14,6 +14,7 @@ use super::{Change, Consensus, State, last_loss};
 use crate::host::Host;
 use crate::journal::{PeerRecoveryId, Vote};
 use crate::priority::Priority;
+use crate::report::Phase;
 use crate::status::Role;
 use crate::wire::{self, Append, AppendedRecord, LogMessage, PacketError};
 
@@ -88,6 +89,11 @@ impl Consensus {
     /// Whether this node must fetch history before it can acknowledge anything new.
     pub fn lacks_history(&self) -> bool {
         self.upstream.as_ref().is_some_and(|upstream| upstream.was_sealed)
+    }
+
+    /// Whether this node takes records as a leader appends them. If not, its copy may be far behind.
+    pub fn follows_log(&self, host: &Host) -> bool {
+        self.phase() == Phase::Active && !self.lacks_history() && !host.disk.is_full()
     }
 
     /// How many of this leader's records `peer` has yet to acknowledge.

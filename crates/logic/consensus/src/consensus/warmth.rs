@@ -97,8 +97,9 @@ impl Consensus {
         self.log().len() > 0 && warm < 2
     }
 
-    /// A term counts once its record is committed, since a break could be truncated until then.
-    fn is_in_quorum(&self, host: &Host) -> bool {
+    /// Whether this node has a leader, and knows that one's first record to be committed. A break
+    /// could be truncated until then.
+    pub fn is_in_quorum(&self, host: &Host) -> bool {
         let last = self.log().commit_len().checked_sub(1);
         self.phase() == Phase::Active
             && (self.is_leader() || self.leading_peer(host).is_some())

@@ -31,8 +31,8 @@ impl super::Link {
 }
 
 impl Cable {
-    /// What a node's links to a cell's two other nodes say of its own cable.
-    pub fn behind(links: [&super::Link; 2]) -> Self {
+    /// What the losses on a node's links to a cell's two other nodes say of its own cable.
+    pub(crate) fn behind(links: [&super::Link; 2]) -> Self {
         if links.iter().all(|link| link.losses.is_lossy) {
             Self::Bad
         } else if links.iter().any(|link| link.losses.seconds == 0 && link.liveness.is_alive()) {

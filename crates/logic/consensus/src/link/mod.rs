@@ -14,6 +14,7 @@ mod liveness;
 mod losses;
 mod names;
 mod outbox;
+mod round_trips;
 mod stream;
 
 use std::collections::VecDeque;
@@ -28,11 +29,16 @@ use self::liveness::Liveness;
 use self::losses::Losses;
 use self::names::Names;
 use self::outbox::Outbox;
+use self::round_trips::RoundTrips;
+pub(crate) use self::round_trips::Speed;
 pub use self::stream::Awaited;
 use self::stream::{IncomingStream, OutgoingStream};
 use crate::priority::Priority;
 use crate::stalls::Stalls;
 use crate::wire::{self, Header, LinkMessage, Nonce};
+
+/// A node counts as full for this long after its stations' requests had to wait for it.
+pub const FULL_FOR: Duration = Duration::from_secs(1);
 
 /// The sessions with one peer. Within a session, messages arrive once and in order.
 pub struct Link {
@@ -55,6 +61,7 @@ pub struct Link {
     /// Those that the peer has [told of](wire::LinkMessage::Stalled).
     pub stalls: Stalls,
     losses: Losses,
+    round_trips: RoundTrips,
     /// It goes before whatever the listed cells have to say.
     outbox: Outbox,
     /// Something waiting can't wait for the beat.
@@ -63,6 +70,8 @@ pub struct Link {
     urgent_at: Instant,
     /// A poll or its answer waits for the next.
     has_polls: bool,
+    /// The peer is timing a round trip. A packet for that alone leaves the beats in step.
+    owes_echo: bool,
     sent_at: Instant,
     serial: u64,
     position: u64,
@@ -99,10 +108,12 @@ impl Link {
             full_at: None,
             stalls: Stalls::default(),
             losses: Losses::default(),
+            round_trips: RoundTrips::default(),
             outbox: Outbox::default(),
             urgent: true,
             urgent_at: Instant::default(),
             has_polls: false,
+            owes_echo: false,
             sent_at: Instant::default(),
             serial: 0,
             position: 0,
@@ -126,6 +137,15 @@ impl Link {
     /// looks fresh, but its successor's first packet takes that back.
     pub fn has_fresh_lease(&self, now: Instant, timing: &Timing) -> bool {
         self.liveness.hears() && self.lease.is_fresh(now, timing)
+    }
+
+    /// When the newest packet left that the peer is known to have heard.
+    pub(crate) fn echo(&self) -> Option<Instant> {
+        self.round_trips.echo()
+    }
+
+    pub(crate) fn speed(&self) -> Speed {
+        self.round_trips.speed()
     }
 
     /// Takes a packet's header.
@@ -167,6 +187,12 @@ impl Link {
         self.liveness.heard(now, timing, addressed && header.hears_you);
         let held_until = if addressed { header.leased_until } else { Instant::default() };
         self.urgent |= self.lease.handle_packet(now, timing, header.sent_at, held_until);
+        self.owes_echo |= self.round_trips.is_timed_by_peer(header.sent_at);
+        // A lease counts from the sending of the packet that renewed it.
+        if held_until != Instant::default() {
+            let counts = self.full_at.is_none_or(|at| now >= at + FULL_FOR);
+            self.round_trips.handle_echo(now, timing, now.min(held_until - timing.lease()), counts);
+        }
 
         if header.to == Some(self.nonce) {
             if header.position == self.expected_position && follows {
@@ -269,7 +295,7 @@ impl Link {
 
     /// When to send the next packet.
     pub fn due_at(&self, timing: &Timing) -> Instant {
-        let is_due = self.urgent || self.outbox.has_full_piece();
+        let is_due = self.urgent || self.owes_echo || self.outbox.has_full_piece();
         let due_at = self.sent_at + if is_due { Duration::ZERO } else { timing.beat() };
         if self.has_polls { due_at.min(self.urgent_at + timing.relay_gap) } else { due_at }
     }
@@ -289,7 +315,9 @@ impl Link {
         wire::put(out, &header);
         let is_empty = self.outbox.take_piece(out);
         self.position += 1;
-        self.sent_at = now;
+        if !std::mem::take(&mut self.owes_echo) || self.urgent || self.has_polls {
+            self.sent_at = now;
+        }
         self.urgent_at = if self.urgent { now } else { self.urgent_at };
         (self.urgent, self.has_polls) = (!is_empty, false);
         is_empty && self.remote.is_some()

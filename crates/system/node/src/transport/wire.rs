@@ -47,7 +47,8 @@ pub(crate) fn take<'a>(stream: &mut &'a [u8]) -> Result<Option<PeerMessage<'a>>,
     }))
 }
 
-/// Appends the packet that `write` appends, if it says that it had one.
+/// Appends the packet that `write` appends, if it says that it had one. One that is too long costs
+/// only the connection, since the peer refuses it.
 pub(crate) fn put_packet(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) -> bool {
     put(out, PACKET, write)
 }
@@ -71,7 +72,6 @@ fn put(out: &mut Vec<u8>, kind: u8, write: impl FnOnce(&mut Vec<u8>) -> bool) ->
         return false;
     }
     let len = out.len() - start - HEADER_LEN;
-    assert!(len <= PACKET_BYTES_MAX, "the engine made a packet of {len} bytes");
     out[start..start + 4].copy_from_slice(&(len as u32).to_be_bytes());
     true
 }
@@ -87,6 +87,16 @@ mod tests {
     fn an_impossible_length_is_refused() {
         assert!(take(&mut &[0xff, 0, 0, 0, PACKET][..]).is_err());
         assert!(take(&mut &[0, 0, 0, 1, PLANT, 7][..]).is_err());
+    }
+
+    #[test]
+    fn an_overlong_packet_is_refused_and_stops_no_sender() {
+        let mut sent = Vec::new();
+        put_packet(&mut sent, |out| {
+            out.resize(2 * PACKET_BYTES_MAX, 0);
+            true
+        });
+        assert!(take(&mut &sent[..]).is_err());
     }
 
     proptest! {

@@ -21,7 +21,9 @@ impl System<'_> {
                 if let Some(from) = self.host.peers.name_of(from) {
                     let (process, cell) = (self.caller.process, self.env.cell_number(cell));
                     let copy_time = self.env.about(ms(20));
-                    self.env.after(copy_time, Action::Fetched { process, cell, from });
+                    if self.env.network.history_stalled_until[self.caller.node] <= self.env.now {
+                        self.env.after(copy_time, Action::Fetched { process, cell, from });
+                    }
                 }
             }
             Event::Changed(cell) => {

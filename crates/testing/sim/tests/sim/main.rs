@@ -14,6 +14,7 @@ mod halls;
 mod handover;
 mod health;
 mod kept;
+mod lagging;
 mod lapses;
 mod late_answers;
 mod model;

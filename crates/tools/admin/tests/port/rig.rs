@@ -160,6 +160,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             wanted_revision: None,
             awaits_third_node: false,
             keeps_stalling: false,
+            is_distant: false,
             unreached: Vec::new(),
             counters: Counters::default(),
         },

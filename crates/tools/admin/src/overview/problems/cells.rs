@@ -174,6 +174,11 @@ impl Found {
                           takes its cores away, such as other work, a CPU quota or a hypervisor.";
             self.add(Warning, "Node keeps stalling", advice).node(node).cell(cell);
         }
+        if status.is_distant {
+            let advice = "Its round trips to both peers take too much of the deadline, so they take \
+                          its leads and addresses. Check its network, and its load.";
+            self.add(Warning, "Node is slow to reach", advice).node(node).cell(cell);
+        }
         for damage in &view.damage {
             let advice = "The node keeps the evidence and repairs itself if a peer has a sound \
                           copy. Check its disk, and run `qgate verify PLANT DIR...` on the cell's \
