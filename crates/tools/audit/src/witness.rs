@@ -224,9 +224,13 @@ impl Witness {
                 }
             }
         }
+        // A node that has left may have signed a little more than it was entitled to.
+        let older = known.clone().filter(|it| !heads.contains_key(&it.node));
+        let counted = reach(heads.values().map(|it| it.len).chain(older.map(|it| it.len)));
+        let ahead = uncounted.iter().filter(|it| it.len > counted).map(|it| &it.node);
         let keepers = standing.candidates.iter().filter(|it| it.keeps && it.is_fit);
-        let is_stranger = |node| strangers.contains(node) || !signers.keys.contains_key(node);
-        let strangers = keepers.filter(|it| is_stranger(&it.node)).count();
+        let keyless = keepers.map(|it| &it.node).filter(|it| !signers.keys.contains_key(*it));
+        let strangers = HashSet::<_>::from_iter(ahead.chain(keyless)).len();
         let blind_spots = [
             (lacks_quorum, "no quorum of its nodes answered"),
             (
