@@ -89,12 +89,21 @@ impl<J: Journal, N: Network> Shard<J, N> {
     /// Shuts the node's own ports once the last cell's turn has come.
     fn follow_leaving(&mut self) {
         if self.engine.is_leaving() && !self.stations.is_leaving {
-            self.stations.begin_leaving();
+            self.stations.begin_leaving(&mut self.engine);
         }
     }
 
     /// Whether stopping now would cost no request, outcome or answer.
     pub fn is_drained(&self) -> bool {
         self.engine.is_drained() && !self.stations.is_lingering()
+    }
+
+    /// Takes the last step before the process ends. The journal must then be flushed, since it has
+    /// the writes and the counts that the chains still lack.
+    pub fn finish(&mut self, io: &mut impl Io<J, Network = N>) {
+        self.stations.finish(&mut self.engine);
+        self.engine.hurry_last_packets();
+        while io.write_peers(&mut self.engine) == Progress::More {}
+        self.engine.keep_the_rest(io.now());
     }
 }

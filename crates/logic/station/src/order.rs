@@ -19,6 +19,7 @@
 use std::time::Duration;
 
 use qgate_chain::IdStyle;
+use qgate_chain::WallTime;
 use qgate_device::Meaning;
 use qgate_modbus::Span;
 use qgate_types::{DELAY_MAX, Delivery, Instant, Now, Reply, Timing};
@@ -280,6 +281,14 @@ impl Session {
     /// Whether it has a write that is yet to be released.
     pub fn has_waiting_write(&self) -> bool {
         self.ring.has(Phase::WaitingWrite)
+    }
+
+    /// When each of those had come.
+    pub fn waiting_writes(&self) -> impl Iterator<Item = WallTime> {
+        self.ring.places(Phase::WaitingWrite).filter_map(|it| match &self.ring[it].state {
+            FrameState::WaitingWrite(write) => Some(write.arrival.wall),
+            _ => None,
+        })
     }
 
     /// How many of its polls have yet to end.

@@ -68,6 +68,12 @@ impl FrameRing {
         place
     }
 
+    /// Gives the next number to a frame that gets no entry.
+    pub(crate) fn skip(&mut self) -> u32 {
+        self.next = self.next.wrapping_add(1);
+        self.next.wrapping_sub(1)
+    }
+
     /// Takes an entry a step further.
     pub(crate) fn set(&mut self, place: usize, state: FrameState) {
         let (from, to) = (self.entries[place].state.phase(), state.phase());

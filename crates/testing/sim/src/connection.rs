@@ -406,7 +406,11 @@ impl World {
                     end.received += bytes.len() as u64;
                     end.inbox.extend(bytes);
                     (end.received_at, end.heard_at, end.stamp) = (*now, *now, clock.read(*now));
-                    request.into_iter().for_each(|it| history.requests[it].arrived = *now);
+                    if let Some(it) = request.map(|it| &mut history.requests[it]) {
+                        // TCP acknowledges nothing behind a gap.
+                        (it.arrived, it.is_acknowledged) = (*now, end.missing == 0);
+                        it.was_parked = end.is_parked;
+                    }
                 }
                 Some(Segment::Gap(until)) => {
                     backlog.push_front(Segment::Gap(until));

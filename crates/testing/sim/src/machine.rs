@@ -134,8 +134,8 @@ impl Machine {
                 process.shard.engine.remove_cell(env.cell_ids[0]);
                 self.parting = process.shard.engine.take_parting(env.cell_ids[0], u64::MAX);
             }
-            if how == Stop::Drained && process.host.is_leaving_cell {
-                // A real node runs on without the cell, and flushes what it has kept for the next nodes.
+            if how == Stop::Drained {
+                // A real node flushes what it has kept for its next process, or the cell's next nodes.
                 let open_batch = process.shard.engine.journal().batch.clone();
                 self.disk.flush(&[process.host.flushes.unflushed(), open_batch].concat());
             } else {

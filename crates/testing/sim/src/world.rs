@@ -237,6 +237,7 @@ impl World {
         if let Some(interruption) = process.run(&mut self.env) {
             self.interrupt(machine, interruption);
         } else if process.is_drained(&self.env) {
+            process.finish(&mut self.env);
             self.stop(machine, Stop::Drained, ms(5));
         }
     }

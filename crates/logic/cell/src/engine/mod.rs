@@ -11,6 +11,7 @@ mod operator;
 mod passages;
 mod peers;
 mod stations;
+pub(crate) mod unread;
 mod upgrades;
 
 use std::collections::BTreeMap;
@@ -118,8 +119,8 @@ impl<J: Journal> Engine<J> {
         if let Some(mut replica) = self.cells.remove(cell) {
             self.partings.extend(replica.consensus.parting().map(|it| (cell, it)));
             replica.gate.addresses.forget_holders(&mut self.host);
-            self.host.sessions.forget_cell(cell);
             self.first_sequence = self.first_sequence.max(replica.depart(&mut self.host));
+            self.host.sessions.forget_cell(cell);
         }
     }
 

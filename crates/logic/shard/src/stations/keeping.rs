@@ -321,8 +321,8 @@ impl<N: Network> Stations<N> {
             it.guard.is_some()
                 && !engine.knows_holders(self.now, self.ports[it.port].plan.controller)
         };
-        it.guard.is_some() && (it.flow == Flow::Shut || it.identity.is_none())
-            || it.identity.as_ref().is_some_and(|it| it.is_kept)
+        it.guard.is_some() && it.flow == Flow::Shut
+            || it.identity.is_kept
                 && it.flow == Flow::Open
                 && engine.peek_sessions()[it.id].can_be_noted()
                 && engine.may_have_heir(it.id)

@@ -59,8 +59,8 @@ impl Network for Loopback {
 
     fn reset_on_close(_: &mut Stream) {}
 
-    fn shut_down(socket: &mut Stream) -> bool {
-        socket.0.shutdown(Shutdown::Both).is_ok()
+    fn shut_down(socket: &mut Stream) {
+        _ = socket.0.shutdown(Shutdown::Both);
     }
 
     fn park(_: &mut Stream) -> io::Result<SocketState> {

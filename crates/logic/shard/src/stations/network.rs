@@ -35,6 +35,11 @@ pub trait Network {
         false
     }
 
+    /// Whether a connection's transport is one of that listener's, and has been since its handshake.
+    fn serves(_: &Self::Listener, _: &Self::Socket) -> bool {
+        true
+    }
+
     /// How many datagrams were discarded there for being no whole frames.
     fn malformed_datagrams(_: &Self::Listener) -> u64 {
         0
@@ -48,7 +53,10 @@ pub trait Network {
     /// Has the kernel take stations' handshakes.
     fn listen(&mut self, listener: &Self::Listener) -> io::Result<()>;
 
-    /// Has it refuse them, and reset the connections that wait to be accepted.
+    /// Has it ignore them for a moment. The connections that wait can still be accepted.
+    fn bar(&mut self, _: &Self::Listener) {}
+
+    /// Has it refuse them. This discards the connections that wait.
     fn stop_listening(&mut self, listener: &Self::Listener);
 
     /// The next connection that waits, and its far end.
@@ -80,11 +88,8 @@ pub trait Network {
     /// Has a connection end with a reset, which empties the station's side too.
     fn reset_on_close(socket: &mut Self::Socket);
 
-    /// Has the kernel refuse all further bytes, and says whether it does. Those that it has
-    /// taken can still be read.
-    fn shut_down(_: &mut Self::Socket) -> bool {
-        false
-    }
+    /// Has the kernel refuse all further bytes. Those that it has taken can still be read.
+    fn shut_down(_: &mut Self::Socket) {}
 
     /// Describes a connection for another node. It can still be read, and its close will be silent.
     fn park(socket: &mut Self::Socket) -> io::Result<SocketState>;

@@ -43,22 +43,26 @@ fn engine_with_a_controller() -> (Engine<NoDisk>, ControllerId) {
     (engine, controller)
 }
 
+fn plan(listener: Arc<Listener<TcpListener>>, controller: ControllerId) -> PortPlan<TcpListener> {
+    PortPlan {
+        is_released: false,
+        listener,
+        cell: "cell".to_owned(),
+        controller,
+        settings: qgate_config::Controller::default(),
+        plant: Arc::default(),
+        rules: Arc::default(),
+    }
+}
+
 fn listening_node() -> (Stations<Loopback>, Engine<NoDisk>, SocketAddr) {
     let (mut engine, controller) = engine_with_a_controller();
     let opened_at = loopback::now();
     let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = socket.local_addr().unwrap();
     let mut node = Stations::new(Loopback, DEADLINE, Room::new(1, 100));
-    let plan = PortPlan {
-        is_released: false,
-        listener: Arc::new(Listener { socket, is_floating: false, opened_at }),
-        cell: "cell".to_owned(),
-        controller,
-        settings: qgate_config::Controller::default(),
-        plant: Arc::default(),
-        rules: Arc::default(),
-    };
-    node.set_ports(&mut engine, vec![plan]).unwrap();
+    let listener = Arc::new(Listener { socket, is_floating: false, opened_at });
+    node.set_ports(&mut engine, vec![plan(listener, controller)]).unwrap();
     node.accept(&mut engine, 0, opened_at);
     (node, engine, address)
 }
@@ -129,6 +133,73 @@ fn writes_that_come_while_a_connection_is_being_closed_are_counted() {
     node.endpoints[0].socket.1 = Some((station.try_clone().unwrap(), writes));
     node.set_ports(&mut engine, Vec::new()).unwrap();
     assert_eq!(refused(&engine), 54);
+}
+
+const WRITE: [u8; 12] = [0, 2, 0, 0, 0, 6, 1, 6, 0, 0, 0, 1];
+
+/// Waits until these `bytes` lie unread in the node's only connection.
+fn send(node: &mut Stations<Loopback>, station: &mut std::net::TcpStream, bytes: &[u8]) {
+    station.write_all(bytes).unwrap();
+    while node.endpoints[0].socket.peek(&mut vec![0; bytes.len()]) < bytes.len() {
+        std::thread::yield_now();
+    }
+}
+
+/// Bug 4010.
+#[test]
+fn writes_that_come_after_the_end_of_the_input_are_counted_even_if_that_cuts_one() {
+    let (mut node, mut engine, address) = listening_node();
+    let mut station = std::net::TcpStream::connect(address).unwrap();
+    while node.endpoints.is_empty() {
+        node.handle_port_event(0, loopback::now());
+        node.accept(&mut engine, 0, loopback::now());
+    }
+    let writes = WRITE.repeat(10);
+    send(&mut node, &mut station, &writes[..41]);
+    node.end_input(&mut engine, 0);
+    assert_eq!(refused(&engine), 3);
+    send(&mut node, &mut station, &writes[41..]);
+    node.close(&mut engine, 0);
+    assert_eq!(refused(&engine), 10);
+}
+
+/// Bug 4010.
+#[test]
+fn the_nodes_own_shutdown_does_not_pass_for_the_stations_close() {
+    let (mut node, mut engine, address) = listening_node();
+    let _station = std::net::TcpStream::connect(address).unwrap();
+    while node.endpoints.is_empty() {
+        node.handle_port_event(0, loopback::now());
+        node.accept(&mut engine, 0, loopback::now());
+    }
+    let Endpoint { id, socket, .. } = &mut node.endpoints[0];
+    Loopback::shut_down(socket);
+    let session = &mut engine.sessions()[*id];
+    session.drain_rest(loopback::now(), (socket, &mut node.scratch), |_| {});
+    assert!(!session.has_hung_up());
+}
+
+/// Bug 4010.
+#[test]
+fn writes_that_wait_to_be_accepted_are_counted_however_their_port_ends() {
+    type End = fn(&mut Stations<Loopback>, &mut Engine<NoDisk>);
+    let removal: End = |node, engine| node.set_ports(engine, Vec::new()).unwrap();
+    let release: End = |node, engine| {
+        let released = plan(node.ports[0].plan.listener.clone(), node.ports[0].plan.controller);
+        node.set_ports(engine, vec![PortPlan { is_released: true, ..released }]).unwrap();
+    };
+    for end in [removal, release, Stations::begin_leaving, Stations::finish] {
+        let (mut node, mut engine, address) = listening_node();
+        let _stations = [(); 3 * ACCEPTS_MAX].map(|()| {
+            let mut station = std::net::TcpStream::connect(address).unwrap();
+            station.write_all(&WRITE).unwrap();
+            station
+        });
+        // Loopback delivers in the sender's call, unless the kernel has put that off.
+        std::thread::sleep(DEADLINE);
+        end(&mut node, &mut engine);
+        assert_eq!(refused(&engine), 3 * ACCEPTS_MAX as u64);
+    }
 }
 
 /// Bug 2020.

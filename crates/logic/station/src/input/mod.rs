@@ -93,8 +93,10 @@ pub(crate) struct Dated<'a> {
 enum InputState {
     Empty,
     Readable,
-    /// Nothing more will be read.
+    /// Nothing more will be handed on, but the rest can still be split.
     Ended,
+    /// The stream is over, or can't be split any further.
+    Spent,
 }
 
 /// One read: the socket was empty at `empty_at`, and the stream then had `len` bytes.
@@ -150,8 +152,26 @@ impl Input {
     }
 
     pub(crate) fn end(&mut self) {
-        self.state = InputState::Ended;
-        (self.partial, self.kept, self.passage) = (Vec::new(), None, None);
+        if self.state != InputState::Spent {
+            self.state = InputState::Ended;
+        }
+    }
+
+    /// Ends it, since a read has failed.
+    pub(crate) fn handle_error(&mut self, error: &ReadError) {
+        self.end();
+        if !matches!(error, ReadError::Io(_)) {
+            self.state = InputState::Spent;
+            (self.partial, self.kept, self.passage) = (Vec::new(), None, None);
+        }
+    }
+
+    /// Has the socket read even after its end, and says whether that can give a frame.
+    pub(crate) fn reopen(&mut self) -> bool {
+        if self.state != InputState::Spent {
+            self.state = InputState::Readable;
+        }
+        self.is_readable()
     }
 
     pub(crate) fn is_readable(&self) -> bool {
@@ -164,7 +184,7 @@ impl Input {
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        self.state == InputState::Ended
+        matches!(self.state, InputState::Ended | InputState::Spent)
     }
 
     /// Whether bytes have left the socket that have not been handed on.
@@ -221,7 +241,7 @@ impl Input {
         };
         let Some(piece @ Piece { received, .. }) = piece else { return Ok(None) };
         if received.len == 0 {
-            (self.hung_up, self.state) = (true, InputState::Ended);
+            (self.hung_up, self.state) = (true, InputState::Spent);
             let is_whole = self.partial.is_empty();
             return if is_whole { Ok(None) } else { Err(self.explain_partial_frame()) };
         }

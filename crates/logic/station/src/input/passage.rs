@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use qgate_modbus::Layouts;
+use qgate_modbus::{Frame, Layouts};
 use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, RETRY_GAP};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ const STRAGGLING_TIME_MAX: Duration = RETRY_GAP.saturating_mul(2);
 pub(super) struct CarriedInput {
     /// What has been read from a socket and not yet split.
     held: VecDeque<(Piece, Vec<u8>)>,
+    /// On the former node, all that it has given up, from the start of a frame on.
+    passed: Vec<u8>,
     /// Set on the new node.
     stragglers: Option<ExpectedBytes>,
 }
@@ -78,13 +80,9 @@ impl Input {
         layouts: Layouts<'_>,
         is_poll: impl Fn(&[u8]) -> bool,
     ) -> Option<Instant> {
-        let (stream, mut polls_end) = (self.unsplit(), 0);
-        let framing = self.framing.unwrap_or(Framing::Mbap);
-        while let Ok(Some((frame, len))) = framing.parse(layouts, &stream[polls_end..])
-            && is_poll(frame.pdu)
-        {
-            polls_end += len;
-        }
+        let stream = self.unsplit();
+        let frames = whole_frames(self.framing.or(Some(Framing::Mbap)), layouts, &stream);
+        let polls_end: usize = frames.take_while(|it| is_poll(it.0.pdu)).map(|it| it.1).sum();
         let mut end = self.partial.len();
         self.held().find_map(|(it, _)| {
             end += it.len;
@@ -94,9 +92,20 @@ impl Input {
 
     /// Gives up all that it holds, with a time before the first of it came.
     pub(crate) fn take_held(&mut self) -> (Instant, Vec<u8>) {
-        let held = self.passage.as_mut().map(|it| std::mem::take(&mut it.held)).unwrap_or_default();
+        let CarriedInput { held, passed, .. } = &mut **self.passage.get_or_insert_default();
         let empty_at = held.front().map_or(self.empty_at, |(it, _)| it.empty_at);
-        (empty_at.instant, held.into_iter().flat_map(|(_, bytes)| bytes).collect())
+        let bytes = Vec::from_iter(held.drain(..).flat_map(|(_, bytes)| bytes));
+        passed.extend_from_slice(&bytes);
+        (empty_at.instant, bytes)
+    }
+
+    /// Holds again the frames that it has given up, and that end in the last `lost` bytes or beyond.
+    pub(crate) fn take_back(&mut self, now: Now, layouts: Layouts<'_>, lost: usize) {
+        let CarriedInput { held, passed, .. } = &mut **self.passage.get_or_insert_default();
+        let passed = std::mem::take(passed);
+        let arrived = &passed[..passed.len().saturating_sub(lost)];
+        let start: usize = whole_frames(self.framing, layouts, arrived).map(|(_, len)| len).sum();
+        passed[start..].rchunks(READ_BYTES_MAX).for_each(|it| held.push_front(undated(now, it)));
     }
 
     /// All that it has not handed on.
@@ -114,7 +123,8 @@ impl Input {
 
     /// Gives that up, since another node has it.
     pub(crate) fn forget_unsplit(&mut self) {
-        (self.partial, self.partial_since, self.kept) = (Vec::new(), Instant::NEVER, None);
+        self.passage.get_or_insert_default().passed = std::mem::take(&mut self.partial);
+        (self.partial_since, self.kept) = (Instant::NEVER, None);
         self.take_held();
     }
 
@@ -135,6 +145,7 @@ impl Input {
         });
         self.passage = Some(Box::new(CarriedInput {
             held: saved.pieces.into_iter().map(piece).collect(),
+            passed: Vec::new(),
             stragglers,
         }));
         (self.framing, self.padding) = (saved.framing, saved.padding.restore(moment));
@@ -142,12 +153,8 @@ impl Input {
 
     /// Begins with the `open` requests of a lost holder. Their dates are not its business.
     pub(crate) fn inherit(&mut self, now: Now, open: &[u8]) {
-        let piece = |bytes: &[u8]| {
-            let received = Received { len: bytes.len(), last_byte: now.instant, time: now };
-            (Piece { len: bytes.len(), empty_at: now, received, has_moved: false }, bytes.to_vec())
-        };
-        let held = open.chunks(READ_BYTES_MAX).map(piece).collect();
-        self.passage = Some(Box::new(CarriedInput { held, stragglers: None }));
+        let held = open.chunks(READ_BYTES_MAX).map(|it| undated(now, it)).collect();
+        self.passage = Some(Box::new(CarriedInput { held, ..CarriedInput::default() }));
         self.framing = Some(Framing::Mbap);
     }
 
@@ -185,6 +192,7 @@ impl Input {
         let over = self.passage.take_if(|it| {
             self.state == InputState::Empty
                 && it.held.is_empty()
+                && it.passed.is_empty()
                 && it.stragglers.as_ref().is_none_or(is_over)
         });
         if over.and_then(|it| it.stragglers).is_some_and(|it| it.read <= it.end)
@@ -257,6 +265,25 @@ impl CarriedInput {
         }
         unread.take_if(|_| is_empty && read >= end);
     }
+}
+
+/// The whole frames at the start of `stream`, each with its size there.
+fn whole_frames<'a>(
+    framing: Option<Framing>,
+    layouts: Layouts<'a>,
+    mut stream: &'a [u8],
+) -> impl Iterator<Item = (Frame<'a>, usize)> {
+    let framing = framing.or_else(|| Framing::choose(layouts, stream, true).ok()?);
+    std::iter::from_fn(move || {
+        let (frame, len) = framing?.parse(layouts, stream).ok()??;
+        stream = &stream[len..];
+        Some((frame, len))
+    })
+}
+
+fn undated(now: Now, bytes: &[u8]) -> (Piece, Vec<u8>) {
+    let received = Received { len: bytes.len(), last_byte: now.instant, time: now };
+    (Piece { len: bytes.len(), empty_at: now, received, has_moved: false }, bytes.to_vec())
 }
 
 fn lacks_bytes(socket: &mut impl Socket) -> bool {

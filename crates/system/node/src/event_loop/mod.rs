@@ -17,7 +17,7 @@ use qgate_config::Cell;
 use qgate_fence::Fence;
 use qgate_load::{LostTime, Pace};
 use qgate_paths::Paths;
-use qgate_priority::channel::Receiver;
+use qgate_priority::channel::{Receiver, channel};
 use qgate_shard::Ready;
 use qgate_shard::throttle::Throttle;
 use qgate_store::Store;
@@ -207,7 +207,8 @@ impl Loop for EventLoop {
         if !shard.is_drained() {
             tracing::warn!("stopping without a full handover");
         }
-        shard.engine.hurry_last_packets();
-        system.peers.write(&mut shard.engine, clock::now());
+        shard.finish(&mut system);
+        // The store finishes this before it closes.
+        shard.engine.journal().flush_for(channel().0);
     }
 }

@@ -12,7 +12,7 @@ mod udp;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 
 use mio::net::TcpStream;
@@ -23,7 +23,7 @@ use qgate_config::Plant;
 use qgate_shard::Network;
 pub(crate) use qgate_shard::Room;
 use qgate_station::backlog::{KEEPALIVE_INTERVAL, STATION_SILENCE_MAX};
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, TcpKeepalive, Type};
 
 pub(crate) use self::keeping::{follow_peers, start_filter};
 pub(crate) use self::port::StationPort;
@@ -84,6 +84,14 @@ impl Network for StationSockets {
         Arc::ptr_eq(&new.tcp, &old.tcp)
     }
 
+    fn serves(port: &StationPort, socket: &StationSocket) -> bool {
+        match socket {
+            StationSocket::Tcp(_) => true,
+            StationSocket::Udp(it) => port.udp.as_ref().is_some_and(|port| it.is_at(port)),
+            StationSocket::Tls(it) => port.tls.as_ref().is_some_and(|(port, _)| it.is_at(port)),
+        }
+    }
+
     fn malformed_datagrams(port: &StationPort) -> u64 {
         port.udp.as_ref().map_or(0, |it| it.malformed())
     }
@@ -94,6 +102,10 @@ impl Network for StationSockets {
 
     fn listen(&mut self, port: &StationPort) -> io::Result<()> {
         port.listen()
+    }
+
+    fn bar(&mut self, port: &StationPort) {
+        port.bar();
     }
 
     fn stop_listening(&mut self, port: &StationPort) {
@@ -151,11 +163,11 @@ impl Network for StationSockets {
         }
     }
 
-    fn shut_down(socket: &mut StationSocket) -> bool {
+    fn shut_down(socket: &mut StationSocket) {
         match socket {
             StationSocket::Tcp(it) => it.shut_down(),
             StationSocket::Tls(it) => it.shut_down(),
-            StationSocket::Udp(_) => false,
+            StationSocket::Udp(it) => keep_nothing(&it.socket),
         }
     }
 
@@ -272,6 +284,14 @@ pub(crate) fn listen(address: SocketAddr, floating: bool) -> io::Result<TcpListe
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())
+}
+
+/// Has the kernel discard all further packets for a socket, until that filter is detached.
+fn keep_nothing(socket: &impl AsFd) {
+    let filter = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+    if let Err(error) = SockRef::from(socket).attach_filter(&[filter]) {
+        tracing::error!("can't shut a socket to its stations: {error}");
+    }
 }
 
 fn set_connection_options(socket: &Socket) -> io::Result<()> {

@@ -12,7 +12,7 @@ use socket2::SockRef;
 use super::socket::StationSocket;
 use super::tls::{Doorbell, Greeter, TlsPort};
 use super::udp::UdpPort;
-use super::{BACKLOG, Listener, listen, wrap};
+use super::{BACKLOG, Listener, keep_nothing, listen, wrap};
 use crate::clock;
 
 #[derive(Debug)]
@@ -74,9 +74,26 @@ impl StationPort {
     }
 
     pub(super) fn listen(&self) -> io::Result<()> {
+        // This fails only if it isn't barred.
+        _ = SockRef::from(&*self.tcp).detach_filter();
         SockRef::from(&*self.tcp).listen(BACKLOG)?;
         self.udp.iter().for_each(|it| it.listen());
-        self.tls.iter().try_for_each(|(port, bell)| port.listen(self.entrance.address.port(), bell))
+        self.tls.iter().try_for_each(|(port, bell)| port.listen(bell))
+    }
+
+    /// TLS needs no bar, since no request can come before the greeter has accepted its connection.
+    pub(super) fn bar(&self) {
+        keep_nothing(&*self.tcp);
+        self.udp.iter().for_each(|it| it.bar());
+    }
+
+    /// Bars the sockets that none of the `next` listeners has, and that are about to be closed.
+    pub(crate) fn bar_unless_among(&self, next: &HashMap<SocketAddr, Arc<Listener>>) {
+        match next.get(&self.entrance.address) {
+            None => self.bar(),
+            Some(it) if it.socket.udp.is_none() => self.udp.iter().for_each(|it| it.bar()),
+            Some(_) => {}
+        }
     }
 
     pub(super) fn stop_listening(&self) {
@@ -99,7 +116,10 @@ impl StationPort {
             (2, _, Some((tls, _))) => tls.accept().map(|(it, from)| (StationSocket::Tls(it), from)),
             _ => none(),
         };
-        let is_empty = |error: &io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        // The second says that TCP has stopped listening.
+        let is_empty = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::InvalidInput)
+        };
         (turn..turn + 3)
             .map(accept)
             .find(|it| !it.as_ref().is_err_and(is_empty))

@@ -396,6 +396,7 @@ impl Supervisor {
             .release(plan.cells.iter().filter(|it| it.released_since.is_some()).map(|it| &it.cell));
         addresses.set_plant(&plan.setup.plant, &plan.setup.name);
         self.passing.run(&plan.setup);
+        self.listeners.values().for_each(|it| it.socket.bar_unless_among(&listeners));
         self.loops.apply(plan, || owed_notes::send(&self.loops, &new.name, due));
         self.cells.difference(&wanted).for_each(|&cell| store.release(cell));
         (self.cells, self.listeners) = (wanted, listeners);

@@ -191,9 +191,14 @@ impl<'a> Evidence<'a> {
 
     /// Whether a request's node read it, and didn't crash before it could deal with it.
     pub(super) fn is_owed(&self, request: &Request) -> bool {
+        request.taken && self.had_time_for(request)
+    }
+
+    /// Whether a request's node didn't crash before it could deal with it.
+    pub(super) fn had_time_for(&self, request: &Request) -> bool {
         let due = request.arrived.saturating_add(WAIT_MAX);
         let ended = request.replies.first().map_or(due, |(at, _)| *at);
-        request.taken && self.had_time_to_log(request.process, ended)
+        self.had_time_to_log(request.process, ended)
     }
 
     /// Whether a process that learned something at `since` could bring it into the chain. A crash

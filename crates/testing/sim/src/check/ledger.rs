@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qgate_cell::Reply;
 use qgate_chain::{DropReason, Hash, Outcome, Record, Topic, WriteRef};
+use qgate_modbus::{Frame, Layouts, function, rtu};
 
 use super::attempts::PIECES_MAX;
 use super::evidence::Logged;
@@ -295,16 +296,65 @@ pub(super) fn accounted(evidence: &Evidence<'_>) -> Finding {
         _ => 0,
     };
     let counted: usize = evidence.records.iter().flatten().map(count).sum();
-    ensure!(counted <= unlogged.len(), "{counted} refusals are counted, of {}", unlogged.len());
-    let taken = unlogged.iter().filter(|(_, it)| it.taken);
-    let crashed = taken.clone().filter(|(_, it)| !evidence.is_owed(it));
-    for (number, _) in crashed.take(taken.count().saturating_sub(counted)) {
-        evidence.excuses("unlogged refusal: its node crashed soon", *number, true);
+    let doubted =
+        Vec::from_iter(unconfirmed(evidence).filter(|&it| !evidence.places[it].is_empty()));
+    for &number in doubted.iter().take(counted.saturating_sub(unlogged.len())) {
+        evidence.excuses("counted twice: a fault in its connection's move", number, true);
     }
-    let mut owed = unlogged.iter().filter(|(_, request)| evidence.is_owed(request));
+    let most = unlogged.len() + unconfirmed(evidence).count();
+    ensure!(counted <= most, "{counted} refusals are counted, of {}", unlogged.len());
+    let reached = unlogged.iter().filter(|(_, it)| it.is_acknowledged || it.taken);
+    let excuse = |request: &Request| match () {
+        () if !evidence.had_time_for(request) => Some("unlogged refusal: its node crashed soon"),
+        () if is_passed_at_level_7(evidence, request) => {
+            Some("unlogged write: its connection moved at level 7")
+        }
+        () => passes_for_rtu(request).then_some("unlogged write: it was refused as an RTU frame"),
+    };
+    let excused = reached.clone().filter_map(|&(number, it)| Some((excuse(it)?, number)));
+    for (why, number) in excused.take(reached.clone().count().saturating_sub(counted)) {
+        evidence.excuses(why, number, true);
+    }
+    let mut owed = reached.filter(|(_, request)| excuse(request).is_none());
     let uncounted = owed.nth(counted).map(|(number, _)| number);
     ensure!(uncounted.is_none(), "request {uncounted:?} is neither logged nor counted");
     Ok(())
+}
+
+/// Whether a connection's first request is a vendor's, and by chance begins with a whole RTU request.
+fn passes_for_rtu(request: &Request) -> bool {
+    let (crate::history::Ticket { transaction, unit, function, .. }, mut bytes) =
+        (request.ticket, Vec::new());
+    (request.earlier, request.taken) == (0, false) && function::is_vendor(function) && {
+        Frame { transaction, unit, pdu: &request.pdu }.encode(&mut bytes);
+        matches!(rtu::Frame::recognise_request(Layouts::STANDARD, &bytes), Ok(Some(_)))
+    }
+}
+
+/// Whether a move passed a request on while no next holder would say that it had arrived, and none took it.
+fn is_passed_at_level_7(evidence: &Evidence<'_>, request: &Request) -> bool {
+    let node = evidence.history.processes[request.process].node;
+    let is_at_7 = |(cell, records): (&Cell, &Vec<Record<'_>>)| {
+        let known = cell.commits.iter().filter(|it| it.node == node && it.at < request.arrived);
+        let known = known.map(|it| it.last.index as usize + 1).max().unwrap_or(0);
+        let is_raise = |it: &Record<'_>| matches!(it, Record::Note { topic: Topic::Upgraded, .. });
+        matches!(records.first(), Some(Record::Genesis { version: 7, .. }))
+            && !records.iter().take(known).any(is_raise)
+    };
+    request.was_parked
+        && !request.taken
+        && evidence.history.cells.iter().zip(&evidence.records).any(is_at_7)
+}
+
+/// The writes that a move has passed on, and whose former holder a fault may have kept from hearing of their arrival.
+fn unconfirmed(evidence: &Evidence<'_>) -> impl Iterator<Item = usize> {
+    let history = evidence.history;
+    let has_met_fault = |it: &Request| {
+        let mut faults = history.faults_in(it.arrived..it.arrived + ms(250));
+        faults.any(|(fault, _)| !matches!(fault, Fault::Shutdown(_)))
+    };
+    let passed = history.requests.iter().enumerate().filter(|(_, it)| it.is_write && it.was_parked);
+    passed.filter(move |(_, it)| it.taken && has_met_fault(it)).map(|(number, _)| number)
 }
 
 /// Counters never exceed the truth. They fall short of it only by the writes of a process that
@@ -316,6 +366,9 @@ pub(super) fn counted_once(evidence: &Evidence<'_>) -> Finding {
     // Each holds all such writes, and then those whose counting process ran to the end.
     let [mut forwarded, mut resends, mut dropped] = [[0, 0]; 3];
     let writes = history.requests.iter().enumerate().filter(|(_, it)| it.is_write && it.taken);
+    // A former holder counts what it has passed on, unless it hears that it has arrived.
+    let unopened = history.requests.iter().filter(|it| it.is_write && it.was_parked && !it.taken);
+    dropped[0] += (unopened.count() + unconfirmed(evidence).count()) as u64;
     for (number, request) in writes {
         let own = Some(&history.processes[request.process]);
         let logged = evidence.write_of(number);

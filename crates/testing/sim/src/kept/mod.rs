@@ -209,16 +209,17 @@ impl Env {
         // These requests have moved only now.
         let adoptions = &mut self.history.connections[connection].adoptions;
         adoptions.extend(adoptions.last().map(|&(_, former)| (self.now, former)));
-        self.note_arrivals(connection, received);
+        self.note_arrivals(connection, received, false);
         self.flush(connection);
     }
 
     /// Records that a node's machine has the requests up to `end`, unless one has had them before.
-    fn note_arrivals(&mut self, connection: usize, end: u64) {
+    fn note_arrivals(&mut self, connection: usize, end: u64, is_parked: bool) {
         let Connection { kept, requests, .. } = &mut self.connections[connection];
         let arrived = &mut kept.as_mut().expect("it goes by segments").arrived;
         while let Some(&(request, _)) = requests.get(*arrived).filter(|it| it.1 <= end) {
-            (self.history.requests[request].arrived, *arrived) = (self.now, *arrived + 1);
+            let request = &mut self.history.requests[request];
+            (request.arrived, request.was_parked, *arrived) = (self.now, is_parked, *arrived + 1);
         }
     }
 
@@ -277,6 +278,11 @@ impl Env {
             whole += len;
         }
         let replies = Vec::from_iter(kept.begun.drain(..whole));
+        let acknowledged = kept.station.acknowledged;
+        let requests = self.connections[connection].requests.iter();
+        for &(request, _) in requests.take_while(|it| it.1 as Place <= acknowledged) {
+            self.history.requests[request].is_acknowledged = true;
+        }
         self.handle_replies(connection, packet.written_at, &replies);
         match end {
             Some(StreamEnd::Reset) => self.reset_station(connection),
@@ -342,7 +348,7 @@ impl World {
         if !end.take(now, stamp, packet) {
             return;
         }
-        self.env.note_arrivals(connection, end.received);
+        self.env.note_arrivals(connection, end.received, end.is_parked);
         if end.has_fin || packet.is_reset() {
             self.env.history.connections[connection].close_came_at.get_or_insert(now);
         }
@@ -357,7 +363,11 @@ impl World {
         let Connection { kept, requests, .. } = &self.env.connections[end.connection];
         let whole = kept.as_ref().and_then(|it| requests[..it.arrived].last()).map_or(0, |it| it.1);
         if copy.date.is_some() && copy.start as u64 <= whole {
-            self.env.note_arrivals(end.connection, copy.start as u64 + copy.bytes.len() as u64);
+            self.env.note_arrivals(
+                end.connection,
+                copy.start as u64 + copy.bytes.len() as u64,
+                false,
+            );
         }
         for peer in others(node) {
             let transit = self.env.settings.links.latency / 2;

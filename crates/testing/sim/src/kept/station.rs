@@ -19,7 +19,7 @@ const COMPLAINT_GAP: Duration = ms(500);
 pub(super) struct StationEnd {
     written: Vec<u8>,
     is_closed: bool,
-    acknowledged: Place,
+    pub(super) acknowledged: Place,
     /// The end of all that it has ever sent.
     pub(super) sent: Place,
     /// Where each unacknowledged segment ends.

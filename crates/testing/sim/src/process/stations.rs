@@ -7,6 +7,7 @@ use qgate_shard::{Ready, StationNews};
 use super::cpu::Work;
 use super::sockets::Call;
 use super::{Input, System};
+use crate::clock::Time;
 use crate::env::trace;
 
 impl System<'_> {
@@ -49,6 +50,13 @@ impl System<'_> {
                     self.env.send_to_station(connection);
                 }
                 Call::Probe(connection) => self.env.probe_station(connection),
+                Call::Park(connection) => {
+                    let requests = self.env.connections[connection].requests.iter();
+                    for &(number, _) in requests {
+                        let request = &mut self.env.history.requests[number];
+                        request.was_parked |= !request.taken && request.arrived != Time::MAX;
+                    }
+                }
                 Call::Close(connection) => {
                     trace!(self.env, "{} closes connection {connection}", self.caller.name);
                     self.env.history.connections[connection].dropped_at = Some(self.env.now);

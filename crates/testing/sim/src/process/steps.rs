@@ -23,6 +23,15 @@ impl Process {
         self.program.run(|| self.run_steps(env))
     }
 
+    /// Takes the shard's last step, as it exits or leaves its cell.
+    pub(crate) fn finish(&mut self, env: &mut Env) {
+        self.program.run(|| {
+            let mut system = System::new(env, self.caller, &mut self.host);
+            self.shard.finish(&mut system);
+            system.follow_calls(self.shard.engine.sessions());
+        });
+    }
+
     fn run_steps(&mut self, env: &mut Env) -> Option<Interruption> {
         // The worst place for a pause is just after a look at the clock.
         let stale = Cell::new((env.now == self.paused_until).then_some(self.last_ran));

@@ -201,6 +201,11 @@ fn log_that_piles_up() {
 #[test]
 fn write_unaccounted_for() {
     breaks(Promise::Accounted, |history| history.requests[0].source.set_port(u16::MAX));
+    // Its node's TCP has acknowledged it, and the process has never read it.
+    breaks(Promise::Accounted, |history| {
+        history.requests[0].source.set_port(u16::MAX);
+        (history.requests[0].taken, history.requests[0].replies) = (false, Vec::new());
+    });
 }
 
 #[test]

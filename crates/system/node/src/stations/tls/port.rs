@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::{fmt, io};
 
 use qgate_cell::Instant;
@@ -18,19 +17,17 @@ use crate::clock;
 use crate::stations::{BACKLOG, port};
 use crate::throttle::HostThrottle;
 
-/// Connections that wait for a loop. More are closed.
+/// While so many connections wait for a loop, no further handshake begins.
 const READY_MAX: usize = 256;
 
 pub(crate) struct TlsPort {
     pub(super) listener: TcpListener,
-    /// The plain port of the controller that it leads to.
-    owner: AtomicU16,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// Set while it listens.
+    /// Set once it has listened.
     bell: Option<Doorbell>,
     /// Counts the times that it has stopped. A handshake that spans one is void, since the station
     /// may have been with another holder of the address meanwhile.
@@ -47,11 +44,10 @@ pub(crate) struct Doorbell(Arc<OwnedFd>);
 impl TlsPort {
     pub(super) fn new(listener: TcpListener) -> Self {
         port::stop_listening(&listener);
-        Self { listener, owner: AtomicU16::new(0), state: Mutex::default() }
+        Self { listener, state: Mutex::default() }
     }
 
-    pub(crate) fn listen(&self, owner: u16, bell: &Doorbell) -> io::Result<()> {
-        self.owner.store(owner, Ordering::Relaxed);
+    pub(crate) fn listen(&self, bell: &Doorbell) -> io::Result<()> {
         self.state.lock().bell = Some(bell.clone());
         // Some may wait from before a reload.
         bell.ring();
@@ -61,19 +57,16 @@ impl TlsPort {
     pub(crate) fn stop_listening(&self) {
         port::stop_listening(&self.listener);
         let mut state = self.state.lock();
-        (state.bell, state.stops) = (None, state.stops + 1);
-        state.ready.drain(..).for_each(|(mut it, _)| it.reset_on_close());
+        state.stops += 1;
+        state.ready.iter_mut().for_each(|(it, _)| it.is_void = true);
     }
 
     pub(crate) fn accept(&self) -> io::Result<(Box<TlsStation>, SocketAddr)> {
-        let (mut socket, station) =
-            self.state.lock().ready.pop_front().ok_or(io::ErrorKind::WouldBlock)?;
-        socket.owner = self.owner();
-        Ok((socket, station))
+        Ok(self.state.lock().ready.pop_front().ok_or(io::ErrorKind::WouldBlock)?)
     }
 
-    pub(super) fn owner(&self) -> u16 {
-        self.owner.load(Ordering::Relaxed)
+    pub(super) fn is_full(&self) -> bool {
+        self.state.lock().ready.len() >= READY_MAX
     }
 
     /// Which station it last refused and why, and when.
@@ -88,9 +81,8 @@ impl TlsPort {
     /// Takes a connection that was accepted after so many `stops`.
     pub(super) fn hand_in(&self, mut socket: Box<TlsStation>, station: SocketAddr, stops: u64) {
         let mut state = self.state.lock();
-        if state.stops != stops || state.ready.len() == READY_MAX {
-            return socket.reset_on_close();
-        }
+        // Its loop must count the writes that it has brought.
+        socket.is_void = state.stops != stops;
         state.ready.push_back((socket, station));
         let bell = state.bell.clone();
         drop(state);

@@ -26,8 +26,10 @@ pub(crate) struct TlsStation {
     peer: Arc<Peer>,
     /// Gone once the plant file takes no more TLS there.
     port: Weak<TlsPort>,
-    /// Whose that was when this was accepted.
-    pub(super) owner: u16,
+    /// That port has stopped listening during its handshake.
+    pub(super) is_void: bool,
+    /// What is still read is only counted.
+    is_shut: bool,
     /// None of its requests came before this.
     pub(crate) greeted_at: Now,
     /// It answered probes during its handshake until this.
@@ -54,7 +56,8 @@ impl TlsStation {
             records,
             peer,
             port,
-            owner: 0,
+            is_void: false,
+            is_shut: false,
             greeted_at,
             seen_until,
             encrypted,
@@ -62,6 +65,10 @@ impl TlsStation {
             unsent,
             sends,
         }
+    }
+
+    pub(crate) fn is_at(&self, port: &Arc<TlsPort>) -> bool {
+        !self.is_void && self.port.as_ptr() == Arc::as_ptr(port)
     }
 
     pub(crate) fn tcp(&self) -> &TcpSocket {
@@ -73,9 +80,10 @@ impl TlsStation {
     }
 
     /// As [`TcpSocket::shut_down`], after which nothing can be sent.
-    pub(crate) fn shut_down(&mut self) -> bool {
+    pub(crate) fn shut_down(&mut self) {
+        self.is_shut = true;
         self.notify_of_close();
-        self.records.tcp.shut_down()
+        self.records.tcp.shut_down();
     }
 
     /// rustls sends that alert only once.
@@ -111,13 +119,15 @@ impl Socket for TlsStation {
     }
 
     fn receive(&mut self, buffer: &mut [u8], empty_at: Now, now: Now) -> io::Result<Received> {
-        self.fill(buffer.len())?;
+        let filled = self.fill(buffer.len());
+        if !self.is_shut || self.records.plain.is_empty() {
+            filled?;
+        }
         let Records { ref tcp, ref mut plain, stamp, has_tail, has_ended, .. } = self.records;
         let len = plain.len().min(buffer.len());
         if len == 0 && !has_ended {
             return Err(ErrorKind::WouldBlock.into());
         }
-        buffer[..len].copy_from_slice(plain.drain(..len).as_slice());
         if has_ended {
             // The loop then hears of TLS's own close as it would of a FIN.
             _ = tcp.stream.shutdown(Shutdown::Read);
@@ -125,13 +135,13 @@ impl Socket for TlsStation {
         let read = Stamped { len, stamp, may_be_fin: has_tail };
         let received = arrival::STAMPS
             .with_borrow_mut(|it| arrival::date(it, read, buffer.len(), empty_at, now));
-        if self.port.upgrade().is_none_or(|port| port.owner() != self.owner) {
-            return Err(ErrorKind::ConnectionAborted.into());
-        }
-        if let Some(why) = self.peer.lapse_at(received.time.wall).filter(|_| len > 0) {
+        if let Some(why) =
+            self.peer.lapse_at(received.time.wall).filter(|_| len > 0 && !self.is_shut)
+        {
             self.port.upgrade().inspect(|port| port.note_refusal(self.peer.station, &why));
             return Err(ErrorKind::PermissionDenied.into());
         }
+        buffer[..len].copy_from_slice(plain.drain(..len).as_slice());
         Ok(received)
     }
 

@@ -10,11 +10,12 @@ use nix::sys::socket::{setsockopt, sockopt};
 use qgate_cell::Now;
 use qgate_chain::WallTime;
 use qgate_priority::Mutex;
-use socket2::{SockFilter, Socket};
+use socket2::Socket;
 
 use super::UdpStation;
 use super::datagram::{self, BUFFER_LEN, Ends, Envelope};
 use crate::clock;
+use crate::stations::keep_nothing;
 use crate::throttle::Throttle;
 
 /// What one host may have waiting, which is as much as a socket's usual buffer holds. The rest of its
@@ -70,12 +71,14 @@ impl UdpPort {
         _ = self.socket.detach_filter();
     }
 
-    /// Discards what has come, and has the kernel discard the rest.
+    /// Has the kernel discard all further datagrams.
+    pub(crate) fn bar(&self) {
+        keep_nothing(&self.socket);
+    }
+
+    /// Discards what has come too.
     pub(crate) fn stop_listening(&self) {
-        let keep_nothing = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
-        if let Err(error) = self.socket.attach_filter(&[keep_nothing]) {
-            tracing::error!(address = %self.address, "can't shut a UDP port: {error}");
-        }
+        self.bar();
         let mut state = self.state.lock();
         state.waiting.clear();
         state.hosts.clear();

@@ -65,6 +65,10 @@ impl UdpStation {
         }
     }
 
+    pub(crate) fn is_at(&self, port: &Arc<UdpPort>) -> bool {
+        self.port.as_ptr() == Arc::as_ptr(port)
+    }
+
     pub(crate) fn park(&self) -> io::Result<SocketState> {
         // The session may have the start of a frame, which the next holder could never finish.
         let state = (self.unread.is_empty() && !self.is_detached)
@@ -139,9 +143,6 @@ impl Socket for UdpStation {
     }
 
     fn receive(&mut self, buffer: &mut [u8], empty_at: Now, now: Now) -> io::Result<Received> {
-        if self.port.strong_count() == 0 {
-            return Err(ErrorKind::ConnectionAborted.into());
-        }
         self.fill(buffer.len())?;
         let len = self.unread.len().min(buffer.len());
         if len == 0 {

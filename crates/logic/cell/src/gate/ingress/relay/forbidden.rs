@@ -2,7 +2,7 @@
 //!
 //! A node's disk takes the records of all three nodes of each of its cells. So its budget is split
 //! evenly between those, and a flood at one cell hides no attempt at another. Half of each share
-//! pays for writes that are logged whole, and half for the records that count the rest.
+//! pays for notes and for writes that are logged whole, and half for the records that count the rest.
 
 use std::time::Duration;
 
@@ -21,6 +21,17 @@ const BURST_BYTES: u32 = 64 << 10;
 /// What a lone record brings with it: its block, its outcome and three signed heads.
 const OVERHEAD_BYTES: u32 = 512;
 
+/// Why a record is made, which says whether the budget must pay for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::gate) enum Cause {
+    /// The node has made it by itself, or for a request that the rules allow.
+    Allowed,
+    /// They forbid this write, which has come at that time.
+    ForbiddenWrite(Instant),
+    /// It is a note on anything else that they forbid, or on a host that may not write.
+    Stranger(Instant),
+}
+
 /// One node's share of the budget for one cell.
 pub(super) struct ForbiddenBudget {
     /// How long either half of the share takes to earn a byte.
@@ -36,6 +47,13 @@ pub(super) struct ForbiddenBudget {
 }
 
 impl Relay {
+    /// Counts a forbidden write that was never taken.
+    pub(in crate::gate::ingress) fn count_forbidden(&mut self, time: WallTime) {
+        self.counters.writes += 1;
+        self.counters.refused += 1;
+        self.forbidden.count(time);
+    }
+
     /// The record that counts the forbidden writes so far, and whether it's now final and to be logged.
     /// It has its id while later records pass it, so that id lies outside the process's sequence.
     pub(in crate::gate::ingress) fn forbidden_count(
@@ -63,10 +81,16 @@ impl ForbiddenBudget {
         self.byte_time = byte_time(cells);
     }
 
-    /// Says whether a write whose record has `len` bytes may be logged, and if so pays for it.
-    pub(super) fn admit(&mut self, now: Instant, len: usize) -> bool {
+    /// Says whether a record of `len` bytes may be logged, and if so pays for it.
+    pub(super) fn admit(&mut self, cause: Cause, len: usize) -> bool {
+        let (now, burst) = match cause {
+            Cause::Allowed => return true,
+            Cause::ForbiddenWrite(now) => (now, BURST_BYTES),
+            // A screen whose polls are denied all day must hide no write.
+            Cause::Stranger(now) => (now, BURST_BYTES / 2),
+        };
         let full_at = self.full_at.max(now) + self.byte_time * (len as u32 + OVERHEAD_BYTES);
-        let has_room = full_at.since(now) <= self.byte_time * BURST_BYTES;
+        let has_room = full_at.since(now) <= self.byte_time * burst;
         if has_room {
             self.full_at = full_at;
         }
@@ -100,12 +124,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn notes_leave_room_for_writes() {
+        let (mut budget, now) = (ForbiddenBudget::new(), Instant(0));
+        let mut admitted = |cause| (0..1000).filter(|_| budget.admit(cause, 100)).count();
+        assert_eq!([Cause::Stranger(now), Cause::ForbiddenWrite(now)].map(&mut admitted), [53, 54]);
+    }
+
+    #[test]
     fn a_days_flood_at_every_node_of_every_cell_stays_under_a_gigabyte() {
         for (cells, len) in [(1, 60), (1, 2_100), (42, 60), (42, 2_100), (2_048, 60)] {
             let (mut budget, mut bytes) = (ForbiddenBudget::new(), 0);
             budget.share_among(cells);
             for now in (0..DAY.as_nanos() as u64).step_by(100_000_000).map(Instant) {
-                match budget.admit(now, len) {
+                match budget.admit(Cause::ForbiddenWrite(now), len) {
                     true => bytes += len as u64 + u64::from(OVERHEAD_BYTES),
                     false => budget.count(WallTime(0)),
                 }
