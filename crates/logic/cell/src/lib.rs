@@ -46,6 +46,7 @@ mod wire;
 pub use config::{CellConfig, ControllerConfig, ControllerId, DeviceId, Meaning, RepeatRules};
 pub use engine::Engine;
 pub use engine::leaving::TURNS_TIME_MAX;
+pub use engine::unread::UnreadWrites;
 pub use gate::revisions::{CellRevision, RevisionRef, Rulebook, Verdict};
 pub use leases::Leases;
 pub use qgate_consensus::wire::{PACKET_BYTES_MAX, PacketError};
@@ -61,5 +62,5 @@ pub use qgate_types::{
     WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Departure, Event, HolderClock, Inheritance, TIMEOUT_MIN};
+pub use request::{Adoption, Departure, Event, HolderClock, Inheritance, TIMEOUT_MIN};
 pub use sessions::{Milestone, Sessions, TimedWrite};

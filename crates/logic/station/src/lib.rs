@@ -19,6 +19,7 @@
 //! | --- | --- |
 //! | `entry`, `ring` | The states of a request, and the one list that holds them all |
 //! | `input`, `arrivals` | Splits the bytes into frames, dates each and enters it |
+//! | `unread` | The requests that it will never take |
 //! | `ids`, `pairing` | Which frames are tries of one request, and which replies may leave |
 //! | `order` | Which request may go on to its controller, and its end |
 //! | `late`, `replies` | Takes a reply to the socket, unless it's too late |
@@ -50,6 +51,7 @@ mod run_once;
 mod session;
 mod snapshot;
 mod socket;
+mod unread;
 
 pub use arrivals::{Arrived, Taken};
 pub use deliveries::{TICK_MAX, Verdict};
@@ -64,3 +66,4 @@ pub use order::{EndedPoll, Outlook, Release, ReleasedPoll, ReleasedWrite};
 pub use run_once::HELD_FOR;
 pub use session::{OUTSTANDING_MAX, Session, Settings, Station};
 pub use socket::{Position, Received, Socket, TcpState};
+pub use unread::Unread;

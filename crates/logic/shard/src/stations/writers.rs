@@ -63,7 +63,7 @@ impl<N: Network> Stations<N> {
             .plant
             .commanders(&plan.settings)
             .is_none_or(|mut all| all.any(|it| it.has(caller)));
-        let may_command = is_listed && endpoint.identity.as_ref().is_none_or(|it| it.may_write());
+        let may_command = is_listed && endpoint.identity.may_write();
         (plan.controller, Presence { station: station.into(), may_command, has_left: false })
     }
 

@@ -180,7 +180,10 @@ impl Worker {
     fn begin(&mut self, port: &Arc<TlsPort>, tls: &Arc<StationTls>) -> io::Result<()> {
         let stops = port.stops();
         let (stream, station) = port.listener.accept()?;
-        if self.handshakes.len() == HANDSHAKES_MAX {
+        if port.is_full() {
+            port.note_refusal(station, &Refusal::Crowded);
+            return Ok(());
+        } else if self.handshakes.len() == HANDSHAKES_MAX {
             let all =
                 self.handshakes.iter().map(|(slot, it)| (slot, it.station.ip(), it.accepted_at));
             let slot = eviction::most_expendable(all).expect("there are some");
