@@ -68,6 +68,12 @@ impl Origin {
         Self { incarnation: self.incarnation ^ 2 << RANDOM_BITS, ..self }
     }
 
+    /// The id of a note that a leader's `process` appends at `index`, out of its sequence. A chain takes
+    /// it for a further node's.
+    pub fn of_leader(process: u64, index: u64) -> Self {
+        Self { incarnation: process ^ 4 << RANDOM_BITS, sequence: index }
+    }
+
     /// The part that its node's incarnations share.
     pub(crate) fn node(self) -> u64 {
         self.incarnation >> RANDOM_BITS

@@ -61,5 +61,5 @@ pub use qgate_types::{
     WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Departure, Event, HolderClock, Inheritance, TIMEOUT_MIN};
+pub use request::{ConnectionNews, Departure, Event, HolderClock, Inheritance, TIMEOUT_MIN};
 pub use sessions::{Milestone, Sessions, TimedWrite};

@@ -18,6 +18,8 @@ pub enum Parcel {
     Connection(ParkedConnection),
     /// What has come on one since.
     Stragglers(Stragglers),
+    /// A connection that has had a setpoint, with its name in the chain. It needs level 8.
+    Named(ParkedConnection, qgate_chain::Connection),
 }
 
 /// All that another node needs to carry on a station's connection.

@@ -155,9 +155,9 @@ impl<Origin> ForCell<Origin> {
         let places = places.collect();
         let open_ports = rules.controllers().iter().flat_map(Controller::meanings);
         let open_ports = open_ports.map(|it| Hash::ZERO.link(format!("{it:?}").as_bytes()).tag());
-        let interlocks = rules.controllers().iter();
+        let all = rules.controllers();
         let interlocks =
-            interlocks.filter_map(|it| Some((it.name.clone(), Interlocks::of(it)?))).collect();
+            all.iter().filter_map(|it| Some((it.name.clone(), Interlocks::of(it, all)?))).collect();
         Self { origin, open_ports: open_ports.collect(), interlocks, rules, trust, places }
     }
 }

@@ -14,6 +14,8 @@
 
 #![forbid(unsafe_code)]
 
+pub mod setpoints;
+
 mod backend;
 mod client;
 mod headroom;

@@ -256,6 +256,8 @@ pub struct ControllerSnapshot {
     pub has_hung_up: bool,
     /// The ranges of setpoints for want of which an interlock refuses starts, each with its size.
     pub lacking_setpoints: Vec<(String, u32)>,
+    /// Whose they are, why they are in doubt and what to change, in a sentence or two each.
+    pub setpoint_advice: Vec<String>,
     /// Whether it takes so long over each request that others may queue for it.
     pub is_slow: bool,
     /// The longest that it has lately taken over a request of this node's.

@@ -36,7 +36,7 @@ pub(crate) fn examine(plant: &Plant, client: Arc<Client>) -> Vec<Finding> {
         let detail = format!(
             "a station writes setpoints and then {start}. If that starts a lot, a fault can start \
              it on a mixed recipe, so add interlocks = [{{ start = \"{start}\", after = {after:?} }}]. \
-             If a Stop uses the same address, give the start its value, as in \"value 1\""
+             See that those values include no Stop"
         );
         findings.insert(subject.clone(), Finding::new(Verdict::Warn, &subject, detail));
     }
@@ -79,9 +79,15 @@ fn recipe_in(steps: &[Step]) -> Option<(String, Vec<String>)> {
     pauses.sort_unstable();
     let usual = *pauses.get(pauses.len().checked_sub(1)? / 3)?;
     let runs = steps.chunk_by(|one, next| next.time_us - one.time_us <= PAUSE_FACTOR * usual);
-    let runs = Vec::from_iter(runs.filter_map(|it| it.split_last()).filter(|it| !it.1.is_empty()));
-    let ends_at = |span: Span| runs.iter().filter(move |(last, _)| last.span == span);
-    let start = runs.iter().map(|it| it.0.span).max_by_key(|&it| ends_at(it).count())?;
+    // A start may be a pulse, whose release is then the last write.
+    let runs = runs.filter_map(|run| {
+        let last = run.last()?.span;
+        let (setpoints, ending) = run.split_at(run.iter().rposition(|it| it.span != last)? + 1);
+        Some((ending, setpoints))
+    });
+    let runs = Vec::from_iter(runs);
+    let ends_at = |span: Span| runs.iter().filter(move |(ending, _)| ending[0].span == span);
+    let start = runs.iter().map(|it| it.0[0].span).max_by_key(|&it| ends_at(it).count())?;
     let count = ends_at(start).count();
 
     let written = ends_at(start).flat_map(|it| it.1).map(|it| it.span);
@@ -94,12 +100,16 @@ fn recipe_in(steps: &[Step]) -> Option<(String, Vec<String>)> {
     let is_recipe = count >= 2
         && 2 * count > runs.len()
         && start.count() == 1
+        && ends_at(start).all(|it| it.0[0].value.is_some_and(|it| it != 0))
         && addresses.len() >= 2
         && ranges.len() <= RANGES_MAX;
 
-    let values = BTreeSet::from_iter(ends_at(start).map(|it| it.0.value));
-    let value = values.first().copied().flatten().filter(|_| values.len() == 1);
-    let start = format!("{start}{}", value.map(|it| format!(" value {it}")).unwrap_or_default());
+    // A zero releases or stops, and must always pass.
+    let values = ends_at(start).flat_map(|it| it.0).filter_map(|it| it.value);
+    let start = match Vec::from_iter(BTreeSet::from_iter(values.filter(|&it| it != 0)))[..] {
+        [value] => format!("{start} value {value}"),
+        _ => format!("{start} value 1..65535"),
+    };
     is_recipe.then(|| (start, ranges.iter().map(Span::to_string).collect()))
 }
 
@@ -130,7 +140,24 @@ mod tests {
     fn downloads_show_their_start_and_its_value_even_if_the_log_begins_amid_one() {
         let after = "after holding 0-2, holding 7";
         assert_eq!(advice(downloads(|_| 1).skip(3)), Some(format!("holding 100 value 1 {after}")));
-        assert_eq!(advice(downloads(|lot| lot)), Some(format!("holding 100 {after}")));
+        assert_eq!(
+            advice(downloads(|lot| lot)),
+            Some(format!("holding 100 value 1..65535 {after}"))
+        );
+    }
+
+    #[test]
+    fn the_release_of_a_pulse_is_never_taken_for_the_start() {
+        let pulses = |start, end| {
+            let release = move |it: (i64, u16, u32)| (it.1 == 100).then_some((it.0 + 50, 100, end));
+            advice(downloads(start).flat_map(move |it| [it].into_iter().chain(release(it))))
+        };
+        let after = "after holding 0-2, holding 7";
+        assert_eq!(pulses(|_| 1, 0), Some(format!("holding 100 value 1 {after}")));
+        assert_eq!(pulses(|lot| lot, 0), Some(format!("holding 100 value 1..65535 {after}")));
+        // Either of these two may be what starts.
+        assert_eq!(pulses(|_| 0, 1), None);
+        assert_eq!(advice(downloads(|_| 0)), None);
     }
 
     #[test]

@@ -54,8 +54,7 @@ impl<J: Journal> Engine<J> {
     /// Ends an [`Event::Drain`](crate::Event::Drain). If no connection `is_parked`, all go on as before.
     pub fn handle_drained(&mut self, now: Now, controller: ControllerId, is_parked: bool) {
         self.control(now, controller.cell.id, |Replica { consensus, gate, .. }, host| {
-            let cell = (&*consensus, &mut gate.ingress);
-            gate.addresses.handle_drained(host, cell, controller.slot, is_parked);
+            gate.addresses.handle_drained(host, consensus, controller.slot, is_parked);
         });
     }
 

@@ -10,6 +10,7 @@ mod notes;
 mod operator;
 mod passages;
 mod peers;
+mod setpoints;
 mod stations;
 mod upgrades;
 

@@ -233,9 +233,9 @@ impl<J: Journal> Engine<J> {
 
     /// Notes that a peer's process has fallen silent or been replaced.
     fn lose(&mut self, peer: PeerId) {
-        self.cells.disturb_all(&mut self.host, |it, _| {
+        self.cells.disturb_all(&mut self.host, |it, host| {
             if let Some(index) = it.index_of(peer) {
-                it.gate.handle_peer_lost(index);
+                it.gate.handle_peer_lost(host, &it.consensus, index);
             }
         });
     }

@@ -168,6 +168,7 @@ impl Replica {
         self.note_idleness(host);
         self.consensus.raise_level(host);
         self.gate.controllers().log_due_layout(host, &mut self.consensus);
+        self.gate.log_due_interlocks(host, &mut self.consensus);
         self.log_due_outcomes(host);
         self.gate.serve_stations(host, &mut self.consensus);
         if self.consensus.must_note_loss() && self.consensus.is_open_in(self.consensus.term()) {
@@ -470,7 +471,7 @@ impl Replica {
 
     /// Starts afresh with `peer`, which consensus no longer reaches over `old`.
     fn follow_link(&mut self, host: &mut Host, peer: PeerIndex, old: PeerId) {
-        self.gate.handle_peer_lost(peer);
+        self.gate.handle_peer_lost(host, &self.consensus, peer);
         host.link_mut(old).listed.retain(|&cell| cell != self.key.number);
         self.is_listed[peer] = false;
         self.resynchronise(host, peer);

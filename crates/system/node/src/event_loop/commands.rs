@@ -174,7 +174,7 @@ fn engine_controller(
             tells_of_drops: controller.on_drop == qgate_config::OnDrop::Exception,
         },
         watch: controller.watch.clone(),
-        interlocks: qgate_config::Interlocks::of(controller).map(Box::new),
+        interlocks: qgate_config::Interlocks::of(controller, &cell.controllers).map(Box::new),
         commanders: plant.commanders(controller).map(|all| qgate_config::Commanders {
             stations: all.cloned().collect(),
             watchdog: controller.watchdog,

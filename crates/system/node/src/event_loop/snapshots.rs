@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState};
+use qgate_admin::{CellSnapshot, ControllerSnapshot, LineState, setpoints};
 use qgate_cell::{CellId, ControllerId, WriteSource};
 use qgate_config::{Cell, Controller};
 use qgate_priority::channel::Sender;
@@ -100,6 +100,7 @@ impl System {
         let id = controller_id(&shard.engine, cell, settings);
         let device = shard.engine.device(id).expect("its cell is guarded");
         let (report, stations) = (device.report(clock::instant()), &stations[&id]);
+        let lacking = shard.engine.lacking_setpoints(id).unwrap_or_default();
         ControllerSnapshot {
             name: settings.name.clone(),
             address: Some(settings.address.canonical()),
@@ -120,9 +121,8 @@ impl System {
             is_only_slow: report.is_only_slow && stations.advice.is_none(),
             gateway_fails: report.gateway_fails,
             has_hung_up: report.has_hung_up,
-            lacking_setpoints: (shard.engine.lacking_setpoints(id).iter().flatten())
-                .map(|it| (format!("unit {} {}", it.unit, it.span), it.span.count()))
-                .collect(),
+            lacking_setpoints: lacking.iter().map(setpoints::range).collect(),
+            setpoint_advice: setpoints::advice(&lacking),
             diagnosis: report
                 .diagnosis
                 .into_iter()

@@ -82,8 +82,9 @@ impl Found {
         let Some((_, view)) = view.filter(|it| !it.1.lacking_setpoints.is_empty()) else { return };
         let setpoints = Vec::from_iter(view.lacking_setpoints.iter().map(|it| &*it.0)).join(", ");
         let title = format!("An interlock has refused a start, since {setpoints} may be missing");
-        let advice = "Write these setpoints again, and then the start. Their last writes were \
-                      dropped, rejected or in doubt, or their writer's connection has broken since.";
+        let advice = ["Write these setpoints again, and then the start."].into_iter();
+        let advice =
+            &Vec::from_iter(advice.chain(view.setpoint_advice.iter().map(|it| &**it))).join(" ");
         self.add(Warning, &title, advice).controller(views, name);
     }
 

@@ -220,8 +220,8 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         ),
         DropReason::Interlock => (
             "it was a start, and one of its setpoints may have been missing",
-            "That lot has not started. Write its setpoints again, and then the start. Until then, \
-             another problem here names them.",
+            "If that lot still has to start, another problem here names the setpoints to write \
+             again. If there is none, look at the controller before you send a start.",
         ),
         DropReason::Revised => (
             "the plant's revision changed under it",

@@ -172,9 +172,11 @@ impl Floating {
             kept.iter().map(|it| it.notes.station()).collect(),
             find_logged(consensus.log(), &kept),
         );
-        for (Kept { notes, .. }, logged) in kept.into_iter().zip(logged) {
+        for (Kept { notes, name: (process, number), .. }, logged) in kept.into_iter().zip(logged) {
             let (holder, clock) = (consensus.peer_id(peer), self.notes.clocks[peer]);
-            let inheritance = Box::new(Inheritance { notes, holder, heard_at, logged, clock });
+            let name = qgate_chain::Connection { process, number };
+            let inheritance =
+                Box::new(Inheritance { name, notes, holder, heard_at, logged, clock });
             host.events.push_back(Event::Inherit { controller, inheritance });
         }
         stations
