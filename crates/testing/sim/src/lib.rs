@@ -42,8 +42,8 @@ pub use clock::{Time, ms, us};
 pub use fault::{Fault, Moment};
 pub use history::History;
 pub use nemesis::{
-    Failure, fuzz_seed, gateway_seed, healthy_seed, keep_seed, lossy_seed, mixed_seed, repeat_seed,
-    run_seed, scan_seed, slow_seed, watched_seed,
+    Failure, fuzz_seed, gateway_seed, healthy_seed, interlock_seed, keep_seed, lossy_seed,
+    mixed_seed, repeat_seed, run_seed, scan_seed, slow_seed, watched_seed,
 };
 pub use network::LinkQuality;
 pub use revision::Revision;

@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use fastrand::Rng;
+use qgate_config::Interlock;
 
 use crate::check::Violation;
 use crate::clock::{between, ms, us};
@@ -109,21 +110,43 @@ fn with_repeats(seed: u64, plant: Settings) -> Settings {
 /// Like [`run_seed`], [`lossy_seed`] or [`repeat_seed`], but with floating addresses whose
 /// connections outlive their nodes.
 pub fn keep_seed(seed: u64, trace: bool) -> Result<History, Failure> {
+    run_drawn(seed, trace, |plant| with_kept_connections(seed, plant))
+}
+
+fn with_kept_connections(seed: u64, plant: Settings) -> Settings {
+    let plant = match seed % 4 {
+        0 => with_repeats(seed, plant),
+        kind => Settings { repairs: kind == 1, ..plant },
+    };
+    // A station that gives up before an heir could answer shows little.
+    let patience = plant.load.patience.max(ms(seed / 4 % 2 * 500));
+    let load = Load { patience, outlasts_faults: true, ..plant.load };
+    Settings {
+        floating_addresses: true,
+        keeps_connections: true,
+        probes_stations: true,
+        load,
+        ..plant
+    }
+}
+
+/// Like one of seven of those kinds, but with an interlock on each controller, and a station that
+/// sends it recipes.
+pub fn interlock_seed(seed: u64, trace: bool) -> Result<History, Failure> {
     run_drawn(seed, trace, |plant| {
-        let plant = match seed % 4 {
-            0 => with_repeats(seed, plant),
-            kind => Settings { repairs: kind == 1, ..plant },
+        let plant = match seed % 7 {
+            0 => plant,
+            1 => Settings { scans: true, ..plant },
+            2 => behind_gateways(plant),
+            3 => Settings { repairs: true, ..plant },
+            4 => with_repeats(seed, plant),
+            5 => Settings { upgrades: true, ..plant },
+            _ => with_kept_connections(seed, plant),
         };
-        // A station that gives up before an heir could answer shows little.
-        let patience = plant.load.patience.max(ms(seed / 4 % 2 * 500));
-        let load = Load { patience, outlasts_faults: true, ..plant.load };
-        Settings {
-            floating_addresses: true,
-            keeps_connections: true,
-            probes_stations: true,
-            load,
-            ..plant
-        }
+        let [first, .., last, start] = Settings::RECIPE;
+        let (start, after) = (format!("holding {start}"), format!("holding {first}-{}", last + 1));
+        let interlock = Interlock::parse(&start, &[&after]).expect("both are ranges");
+        Settings { interlocks: vec![interlock], ..plant }
     })
 }
 

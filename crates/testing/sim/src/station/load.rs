@@ -8,7 +8,7 @@ use qgate_cell::TIMEOUT_MIN;
 use super::{Ids, Parting, Sending, Station, WRITE_REGISTERS};
 use crate::clock::{between, ms, us};
 use crate::env::{Action, trace};
-use crate::settings::{Load, pick};
+use crate::settings::{Load, Settings, pick};
 use crate::world::World;
 
 const WRITE_REGISTER: u8 = 6;
@@ -129,10 +129,20 @@ impl World {
         let Load { padding, repeats, .. } = self.env.settings.load;
         // Each of those makes a watch forget all values.
         let has_vendor_functions = !self.env.settings.watch || register == 0;
-        let Station { last_write, ids, .. } = &mut self.env.stations[station];
+        let Settings { interlocks, floating_addresses, .. } = &self.env.settings;
+        let Station { last_write, ids, home, is_floating, .. } = &mut self.env.stations[station];
+        let has_recipes =
+            !interlocks.is_empty() && if *floating_addresses { *is_floating } else { *home == 0 };
         let pdu = match (kind, &*last_write) {
             (_, Some(last)) if matches!(ids, Ids::ByMessage | Ids::Wrapping) => last.clone(),
             (_, Some(last)) if kind < repeats => last.clone(),
+            (_, last) if has_recipes => {
+                let later = Settings::RECIPE
+                    .into_iter()
+                    .find(|&it| Some(it) > last.as_ref().map(|it| it[2]));
+                let register = later.unwrap_or(Settings::RECIPE[0]);
+                [&[WRITE_REGISTERS, 0, register, 0, 2, 4], &serial[..]].concat().into()
+            }
             // In RTU, only a guess can say where such a frame ends.
             (2, _) if *ids != Ids::Rtu && has_vendor_functions => {
                 [&[VENDOR_FUNCTION], &serial[..], &vec![0; padding]].concat().into()
