@@ -1,5 +1,7 @@
 # An interlock
 
+This is the rule of 0.7.0. [Proofs](interlocks-by-proof.md) have since replaced its ways.
+
 ## The problem
 FUXA goes on after a lost write and reports success, so a dropped setpoint started a lot on a mixed recipe (bug 2720). No setting cured that under a fault. [The rules](../docs/internals/interlocks.md) are in the manual, and this entry has the reasons.
 
