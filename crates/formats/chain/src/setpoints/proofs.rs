@@ -136,9 +136,7 @@ impl Setpoints {
 
     fn prove_setpoint(&mut self, change: &Change, host: IpAddr) {
         let (controller, new) = (change.place.controller, change.writer);
-        let is_elsewhere = |it: &Writer| {
-            it.host() == new.host() && (it.connection() != new.connection() || !new.is_open())
-        };
+        let is_elsewhere = |it: &Writer| it.host() == new.host() && !it.shares_connection(&new);
         let open = self.open.iter().filter(|it| it.place.meets(&change.place));
         let marks =
             self.marks.within(&change.place).map(|(_, it)| (it.bits, it.command, it.writer));

@@ -95,6 +95,13 @@ impl Writer {
         (state != State::Datagram).then_some(Connection { process: self.process, number })
     }
 
+    /// Whether it came by the connection of a `later` write. Level 7 tells them only by their ends.
+    pub(super) fn shares_connection(&self, later: &Self) -> bool {
+        let is_alike =
+            (self.way, self.process, self.station) == (Way::Whole, later.process, later.station);
+        later.connection().is_some() && (is_alike || self.connection() == later.connection())
+    }
+
     pub(super) fn is_open(&self) -> bool {
         matches!(self.way, Way::Named { state: State::Open, .. })
     }

@@ -220,7 +220,7 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         DropReason::Interlock => (
             "it was a start, and one of its setpoints may have been missing",
             "If that lot still has to start, another problem here names the setpoints to write \
-             again. If there is none, look at the controller before you send a start.",
+             again. If there is none, check that it hasn't started before you send its recipe again.",
         ),
         DropReason::Revised => (
             "the plant's revision changed under it",
