@@ -30,6 +30,8 @@ The notes that took a loss back have gone, with the vouching for a whole move, t
 | A start's note had a named id. | It has the leader's own sequence. | It pushed other named records out of the chain's memory. |
 | It lowered the floor of the healthy seeds from 10 starts to 2. | The old seeds keep their floor, and all seeds check that a lot starts if and only if its setpoints were taken. | The floor only stood for that. |
 
+With panels, 5 of 400 healthy seeds refused a start, as one of the prototype's 600 had. A leader that is handing over logs nothing, so the probe's answer came too late. A planned handover now waits for it.
+
 ## Until the raise
 Level 7 has no words for proofs, and a leader of 0.7.0 judges by its own rule.
 

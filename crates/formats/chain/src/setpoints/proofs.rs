@@ -50,6 +50,12 @@ impl Setpoints {
         all.into_iter().filter(|&it| Some(it) != own).take(ASKED_MAX).collect()
     }
 
+    /// Whether a start there has yet to hear of a connection.
+    pub fn awaits_word(&self, name: &str) -> bool {
+        let starts = self.proofs.iter().flat_map(|it| it.starts.of(self.key(name)));
+        starts.filter(|it| !it.is_refused).flat_map(|it| &it.asks).any(|it| it.1 == Word::Awaited)
+    }
+
     /// Whether a write of a `host`, or of any, could yet serve a start by being closed.
     pub fn has_unused(&self, name: &str, host: Option<IpAddr>) -> bool {
         let (controller, host) = (self.key(name), host.map(host_digest));

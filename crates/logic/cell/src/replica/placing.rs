@@ -130,7 +130,7 @@ impl Replica {
                 self.leaving_since,
                 &gate.ingress,
                 gate.controllers(),
-            ),
+            ) || gate.egress.has_asking_start(consensus),
             has_long_write: gate.controllers().have_long_write(now),
             is_move_costly: gate.has_exclusive_controller()
                 && !gate.addresses.frees_exclusive_devices(consensus, gate.controllers())
