@@ -32,6 +32,8 @@ The notes that took a loss back have gone, with the vouching for a whole move, t
 
 With panels, 5 of 400 healthy seeds refused a start, as one of the prototype's 600 had. A leader that is handing over logs nothing, so the probe's answer came too late. A planned handover now waits for it.
 
+Seed 2208 of `--interlocks` mixed a lot after a reset that had destroyed a pipeline behind the connection's first request. That looks just like a station that ends each request's connection with a reset, which 0.7.0 serves, so it stays within the third proof. We widened the checker's excuse to that, and the promise says so.
+
 ## Until the raise
 Level 7 has no words for proofs, and a leader of 0.7.0 judges by its own rule.
 

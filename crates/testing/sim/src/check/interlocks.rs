@@ -78,8 +78,10 @@ impl Start<'_> {
                 && it.delivery.is_some()
                 && writes(it.write.pdu, Settings::RECIPE[3])
         });
+        // A reset after one request passes for a close, though it may have destroyed further ones.
         let is_closed = history.connections[last_request.connection()].closed_at.is_some()
-            && last_request.connection() != history.requests[sent].connection();
+            && (last_request.connection() != history.requests[sent].connection()
+                || last_request.earlier == 0);
         excuses("interlock: the cell was of level 7", !is_raised)
             || excuses(
                 "interlock: a closed connection's write served its one start",
