@@ -28,6 +28,7 @@ mod moves;
 mod name;
 mod nemesis;
 mod network;
+mod odd;
 mod peers;
 mod ping;
 mod process;
@@ -43,7 +44,7 @@ pub use fault::{Fault, Moment};
 pub use history::History;
 pub use nemesis::{
     Failure, fuzz_seed, gateway_seed, healthy_seed, interlock_seed, keep_seed, lossy_seed,
-    mixed_seed, repeat_seed, run_seed, scan_seed, slow_seed, watched_seed,
+    mixed_seed, odd_seed, repeat_seed, run_seed, scan_seed, slow_seed, watched_seed,
 };
 pub use network::LinkQuality;
 pub use revision::Revision;
