@@ -99,7 +99,9 @@ impl Setpoints {
         for change in self.open.iter().filter(|it| it.place.controller == controller) {
             let effect = outcome_of(change.index).and_then(|it| self.effect(&marks, change, &it));
             let trims = trimmed.as_mut().map(|it| (it, refused_at));
-            effect.map(|it| marks.record(change, it, self.follows(&change.place), trims));
+            if let Some(effect) = effect {
+                marks.record(change, effect, self.follows(&change.place), trims);
+            }
         }
         Survey { setpoints: self, controller, marks, trimmed: trimmed.unwrap_or_default() }
     }
