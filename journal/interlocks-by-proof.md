@@ -30,7 +30,7 @@ The notes that took a loss back have gone, with the vouching for a whole move, t
 | A start's note had a named id. | It has the leader's own sequence. | It pushed other named records out of the chain's memory. |
 | It lowered the floor of the healthy seeds from 10 starts to 2. | The old seeds keep their floor, and all seeds check that a lot starts if and only if its setpoints were taken. | The floor only stood for that. |
 
-With panels, 5 of 400 healthy seeds refused a start, as one of the prototype's 600 had. A leader that is handing over logs nothing, so the probe's answer came too late. A planned handover now waits for it.
+With panels, 5 of 400 healthy seeds refused a start, as one of the prototype's 600 had. We took them all for one cause: a leader that is handing over logs nothing, so a planned handover now waits for the probe's answer. That cured one. In the other four a move of the address held the writer's connection and waited for the start, so a held connection now answers too.
 
 Seed 2208 of `--interlocks` mixed a lot after a reset that had destroyed a pipeline behind the connection's first request. That looks just like a station that ends each request's connection with a reset, which 0.7.0 serves, so it stays within the third proof. We widened the checker's excuse to that, and the promise says so.
 

@@ -42,12 +42,12 @@ impl Start<'_> {
             |it: &Request| it.controller == self.request.controller && writes(&it.pdu, register);
         let sent = history.requests[..self.number].iter().rposition(is_its);
         let Some(sent) = sent else { return true };
-        let runs = history.deliveries[..self.place].iter().filter(|it| {
+        let mut runs = history.deliveries[..self.place].iter().filter(|it| {
             it.controller == self.request.controller
                 && writes(&it.pdu, register)
                 && it.answer.as_ref().is_none_or(|it| it[0] < 0x80)
         });
-        let held = runs.last();
+        let held = runs.next_back();
         // A station that doesn't wait may have gone on to its next recipe.
         let mut wanted = history.requests[sent..].iter().filter(|it| is_its(it));
         if held.is_some_and(|held| wanted.any(|it| it.pdu == held.pdu)) {
