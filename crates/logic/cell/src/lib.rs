@@ -62,5 +62,7 @@ pub use qgate_types::{
     WriteSource,
 };
 pub use report::{CellStatus, Counters, drop_counts};
-pub use request::{Adoption, Departure, Event, HolderClock, Inheritance, TIMEOUT_MIN};
+pub use request::{
+    Adoption, ConnectionNews, Departure, Event, HolderClock, Inheritance, TIMEOUT_MIN,
+};
 pub use sessions::{Milestone, Sessions, TimedWrite};

@@ -41,6 +41,7 @@ impl<N: Network> Stations<N> {
         self.stop_keeping(engine, slot);
         let Endpoint { id, flow, station, port, .. } = self.endpoints[slot];
         let lives_on = matches!(flow, Flow::Parked { .. } | Flow::Abandoned);
+        let is_in_order = self.is_closed_in_order(engine, slot);
         if flow == Flow::Unproved {
             engine.sessions()[id].disown();
         }
@@ -73,15 +74,15 @@ impl<N: Network> Stations<N> {
             self.count_unread(engine, slot, Extent::Rest);
         }
 
+        if !lives_on {
+            self.report_closed(engine, slot, is_in_order);
+        }
         let endpoint = self.endpoints.remove(slot);
         if engine.sessions()[id].is_broken()
             && let Some(count) = self.order_log.admit(self.now)
         {
             let cure = "give each request a new id, or connect again after each timeout";
             tracing::warn!(%station, count, "closed a connection that reused an unanswered id; {cure}");
-        }
-        if writer.is_some() {
-            self.report_closed(engine, &endpoint);
         }
         let lingers = engine.sessions().remove(id);
         if let Some(writer) = writer {

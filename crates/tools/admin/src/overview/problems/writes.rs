@@ -219,8 +219,8 @@ fn explain(reason: DropReason) -> (&'static str, &'static str) {
         ),
         DropReason::Interlock => (
             "it was a start, and one of its setpoints may have been missing",
-            "That lot has not started. Write its setpoints again, and then the start. Until then, \
-             another problem here names them.",
+            "If that lot still has to start, another problem here names the setpoints to write \
+             again. If there is none, check that it hasn't started before you send its recipe again.",
         ),
         DropReason::Revised => (
             "the plant's revision changed under it",
