@@ -74,7 +74,6 @@ impl Plant {
         let is_at_risk = |cell: &Cell, it: &Controller| {
             it.max_connections == Some(1)
                 && it.protocol != Protocol::Udp
-                && it.idle_close.is_zero()
                 && !(cell.source_address.is_some() && it.uses_source_address())
                 && !is_here(&it.address.host)
         };
@@ -83,7 +82,7 @@ impl Plant {
             format!(
                 "{}/{}: with max_connections = 1, a leader that is paused or cut off would keep its \
                  only connection, and no other node could write; have it use a source_address of \
-                 its cell, or set idle_close_ms",
+                 its cell",
                 cell.name, it.name
             )
         };

@@ -150,7 +150,7 @@ fn a_device_s_only_connection_needs_a_way_to_be_freed() {
     assert_eq!(count("", one), 1);
     assert_eq!(count(source, &format!("{one}\nuse_source_address = false")), 1);
     assert_eq!(count(source, one), 0);
-    assert_eq!(count("", &format!("{one}\nidle_close_ms = 500")), 0);
+    assert_eq!(count("", &format!("{one}\nidle_close_ms = 500")), 1);
     assert_eq!(count("", "max_connections = 2"), 0);
 }
 

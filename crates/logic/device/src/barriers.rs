@@ -59,7 +59,7 @@ impl Barrier {
             | Self::Unfamiliar
             | Self::Broadcasts
             | Self::Unread => None,
-            _ if offered.writes() => Some(Accepts::Polls(offered.connection())),
+            _ if offered.writes() => Some(Accepts::Polls),
             _ => Some(offered),
         }
     }

@@ -78,10 +78,10 @@ pub(crate) enum Taking {
 }
 
 impl Device {
-    /// What a successor must know, if the device has passed the trial of a second connection. A writer
-    /// that outlasts this leader would leave it no time for a trial of its own.
-    pub fn passed_vetting(&self) -> Option<Vetting> {
-        self.line.as_ref()?.passed_vetting()
+    /// What a successor must know, if the device has passed or failed the trial of a second connection.
+    /// A writer that outlasts this leader would leave it no time for a trial of its own.
+    pub fn final_vetting(&self) -> Option<Vetting> {
+        self.line.as_ref()?.final_vetting()
     }
 
     /// Takes that from a leader.
@@ -101,9 +101,12 @@ impl Device {
         self.has_line() && matches!(self.giving, Giving::Promised)
     }
 
-    /// Forgets what only a leader needs. The writers of a promised connection go along with it.
+    /// Forgets what only a leader needs. Writers are followed for as long as their connection is open
+    /// here, or go along with one that is promised.
     pub fn handle_reroute(&mut self) {
-        let writers = self.owes_connection().then(|| std::mem::take(&mut self.queue.writers));
+        let is_kept = self.owes_connection() || self.has_written_connection();
+        let writers = is_kept.then(|| std::mem::take(&mut self.queue.writers));
+        self.watchdog = None;
         self.queue.clear_polls();
         self.queue.writers = writers.unwrap_or_default();
     }

@@ -14,10 +14,9 @@ use crate::station_key::StationKey;
 pub(crate) enum Accepts {
     /// Writes and polls.
     Anything,
-    /// Only polls, on the connection with this number. The one for writes has number 0, and takes
-    /// only polls until the device has shown that it reads it.
-    Polls(usize),
-    /// Only writes, because polls have other connections.
+    /// Only polls, on the connection for writes, until the device has shown that it reads that.
+    Polls,
+    /// Only writes.
     Writes,
     /// Anything but the polls that would hide the silence of the stations that write.
     Commands,
@@ -32,16 +31,14 @@ pub(crate) enum Accepts {
 impl Accepts {
     pub(crate) fn connection(self) -> usize {
         match self {
-            Self::Polls(connection) | Self::Onlookers(connection) | Self::Readers(connection) => {
-                connection
-            }
-            Self::Anything | Self::Writes | Self::Commands | Self::Writers => 0,
+            Self::Onlookers(connection) | Self::Readers(connection) => connection,
+            Self::Anything | Self::Polls | Self::Writes | Self::Commands | Self::Writers => 0,
         }
     }
 
     /// Whether it takes writes.
     pub(crate) fn writes(self) -> bool {
-        !matches!(self, Self::Polls(_) | Self::Onlookers(_) | Self::Readers(_))
+        !matches!(self, Self::Polls | Self::Onlookers(_) | Self::Readers(_))
     }
 }
 

@@ -3,7 +3,7 @@
 mod carrying;
 
 use std::io::{self, Write};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -35,6 +35,8 @@ pub(crate) const PRIORITY_INTERACTIVE: u32 = 6;
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
 /// A device on Linux delays its acknowledgement of a FIN by 40 ms and a tick.
 const CLOSE_TIME: Duration = Duration::from_millis(50);
+/// How long a device's program gets to close its half of a connection.
+const PARTING_TIME: Duration = Duration::from_secs(1);
 const DIALLED: &str = "a line uses only the sockets that it has dialled";
 const HAS_OPTION: &str = "every TCP socket has this option";
 
@@ -49,6 +51,8 @@ pub struct TcpSockets {
     has_ids: bool,
     /// By their ids.
     open: Vec<Option<Open>>,
+    /// Those whose own half is closed, each with when to drop it. That resets it if the other is still open.
+    parting: Vec<(Instant, TcpStream)>,
     /// The interface to leave by, whatever the routes say.
     interface: Option<NonZeroU32>,
     ways: Ways,
@@ -135,6 +139,7 @@ impl TcpSockets {
             timeout,
             has_ids,
             open,
+            parting: Vec::new(),
             interface: None,
             ways: Ways::default(),
             is_shared_unanswered: false,
@@ -525,7 +530,9 @@ impl Sockets for TcpSockets {
     fn finish(&mut self, id: SocketId, parting: Parting) {
         let Some(open) = &self.open[id.0] else { return };
         let prepare = |stream: &TcpStream| match parting {
-            Parting::Patient if !open.is_shared => SockRef::from(stream).set_linger(None),
+            Parting::Patient if !open.is_shared => {
+                qgate_address::close_briskly(stream).and_then(|()| stream.shutdown(Shutdown::Write))
+            }
             Parting::Patient => qgate_address::close_leaving_port(stream),
             Parting::Brisk if !open.is_shared => qgate_address::close_briskly(stream),
             Parting::Brisk => qgate_address::close_leaving_port(stream)
@@ -538,7 +545,22 @@ impl Sockets for TcpSockets {
             (self.is_shared_unanswered, self.first_abandoned) = (false, None);
             self.closing_until = self.now() + CLOSE_TIME;
         }
-        self.open[id.0] = None;
+        let Open { mut stream, is_shared, .. } = self.open[id.0].take().expect(DIALLED);
+        // The next handshake from the shared port frees the device's socket.
+        if parting == Parting::Patient
+            && !is_shared
+            && self.registry.deregister(&mut stream).is_ok()
+        {
+            self.parting.push((self.now() + PARTING_TIME, stream));
+        }
+    }
+
+    fn sweep(&mut self) -> Instant {
+        if !self.parting.is_empty() {
+            let now = self.now();
+            self.parting.retain(|it| now < it.0);
+        }
+        self.parting.first().map_or(Instant::NEVER, |it| it.0)
     }
 
     fn close(&mut self, id: SocketId) {

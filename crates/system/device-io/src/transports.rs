@@ -177,6 +177,10 @@ impl Sockets for DeviceSockets {
         if self.udp.is_empty() { self.tcp.half_close(id) } else { Ok(()) }
     }
 
+    fn sweep(&mut self) -> Instant {
+        self.tcp.sweep()
+    }
+
     fn finish(&mut self, id: SocketId, parting: Parting) {
         if self.udp.is_empty() { self.tcp.finish(id, parting) } else { self.close(id) }
     }

@@ -171,6 +171,8 @@ impl Env {
             was_given_up: false,
             stalled,
             controller,
+            socket,
+            is_shared: self.field.sockets[socket].is_shared,
             cell,
             write,
             pdu,

@@ -43,7 +43,7 @@ pub(crate) struct Socket {
     /// What has arrived, and the process has yet to read.
     pub(crate) inbox: VecDeque<u8>,
     id: SocketId,
-    is_ping: bool,
+    pub(crate) is_ping: bool,
     /// The requests that the controller has not acknowledged.
     unacknowledged: VecDeque<Segment>,
     acknowledged_bytes: u64,

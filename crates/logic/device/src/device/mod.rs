@@ -2,11 +2,13 @@
 //!
 //! This file follows a request from the queue to its end, and `line` has the ways to drive it.
 //! `drops` ends those that can't be sent, `interlock` judges a start by its setpoints,
-//! and `follow_ups` keeps the way back for the answer that follows exception 5.
+//! `follow_ups` keeps the way back for the answer that follows exception 5, and `watchdog` keeps the
+//! device quiet once its commander is.
 
 mod drops;
 mod follow_ups;
 pub(crate) mod interlock;
+mod watchdog;
 
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use qgate_consensus::micros;
 use qgate_types::{Instant, SOURCE_PORTS, Timing, WriteSource};
 
 use self::follow_ups::WayBack;
+use self::watchdog::Watchdog;
 use crate::Sockets;
 use crate::acknowledged::Acknowledged;
 use crate::border::{CellState, DeviceOutput, EndedWrite, PollEnd, Reading, RequestEvent};
@@ -58,6 +61,8 @@ pub struct Device {
     pub(crate) giving: Giving,
     pub(crate) taking: Taking,
     pub(crate) work: WorkClock,
+    /// There is one under `watchdog_ms`, once this leader has had a request.
+    pub(crate) watchdog: Option<Watchdog>,
     source_port: u16,
     /// Its line has yet to hear whether its past is known.
     pub(crate) has_new_line: bool,
@@ -83,7 +88,9 @@ pub struct Drive<'a> {
 impl Device {
     /// A device without requests, sockets or a place.
     pub fn new(config: ControllerConfig) -> Self {
-        Self { source_port: source_port_of(&config), config, ..Self::default() }
+        let mut device = Self { source_port: source_port_of(&config), config, ..Self::default() };
+        device.follow_commanders();
+        device
     }
 
     /// Takes new settings and a new place, at a time when the log has `log_len` records.
@@ -91,13 +98,26 @@ impl Device {
         if self.config.device != config.device {
             (self.same_port_from, self.source_port) = (log_len, source_port_of(&config));
         }
+        if commanders_of(&self.config) != commanders_of(&config) {
+            self.queue.writers.note_new_commanders();
+        }
         (self.config, self.place) = (config, Some(place));
+        self.follow_commanders();
+    }
+
+    fn follow_commanders(&mut self) {
+        let named = self.config.commanders.as_ref().filter(|it| !it.stations.is_empty());
+        self.queue.ways.has_commanders = named.is_some();
+        self.watchdog = self.watchdog.take().and_then(|it| it.with_limit(named?.watchdog));
     }
 
     /// Notes that this node leads in `term`.
     pub fn note_lead(&mut self, term: u64) {
         if std::mem::replace(&mut self.led_in, term) != term && term > 1 {
-            self.queue.handle_takeover();
+            match self.has_written_connection() {
+                true => self.queue.enrol_writers(),
+                false => self.queue.handle_takeover(),
+            }
         }
     }
 
@@ -313,6 +333,10 @@ impl Device {
             self.queue.discount_writes(worked - since, worked);
         }
     }
+}
+
+fn commanders_of(config: &ControllerConfig) -> Option<Vec<&str>> {
+    Some(config.commanders.as_ref()?.stations.iter().map(|it| it.name.as_str()).collect())
 }
 
 /// Every leader must choose the same port, whatever its plant file lists beside this controller.

@@ -46,6 +46,8 @@ pub(crate) enum Garbled {
     Tcp(#[from] FramingError),
     #[error("{0}; check the serial line, or set protocol = \"tcp\" if it has none")]
     Rtu(#[from] rtu::Error),
+    #[error("it broke a reply off, and began the next; set max_in_flight = 1")]
+    CutShort,
 }
 
 impl Codec {

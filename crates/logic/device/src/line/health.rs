@@ -10,7 +10,7 @@ use qgate_types::Instant;
 use crate::line::codec::Garbled;
 use crate::line::profile::{Losses, Profile};
 use crate::line::sockets::DialError;
-use crate::line::timing::{RETEST_AFTER, TURNAROUND};
+use crate::line::timing::{COSTLY_WAIT, RETEST_AFTER, TURNAROUND, faded};
 use crate::line::workload::TooSlow;
 
 /// How long trouble is reported after it has last happened.
@@ -88,6 +88,11 @@ pub(crate) enum Trouble {
          one less than it takes"
     )]
     Evicts,
+    #[error(
+        "it mixed its replies up, or stopped answering, when it had a second connection; set \
+         max_connections = 1"
+    )]
+    MixesConnections,
     #[error("it serves only one request on each connection; set reuse_connections = false")]
     SingleUse,
     #[error("it closed the connection while idle; set idle_close_ms = {}", idle.as_millis() / 2)]
@@ -248,6 +253,8 @@ pub(crate) struct Diagnostics {
     gateway_failures: Option<((u8, u32), Instant)>,
     /// How long it last took to give exception 11, if it ever has.
     pub(crate) dead_unit_time: Option<Duration>,
+    /// The longest that it has lately waited for a unit.
+    pub(crate) gateway_wait: Option<Duration>,
     /// How many writes in a row have had exception 4, and since when.
     failed_writes: u32,
     failing_since: Instant,
@@ -333,6 +340,10 @@ impl Diagnostics {
     pub(crate) fn note_gateway_time(&mut self, reply: &[u8], took: Duration) {
         if Exception::of_reply(reply) == Some(Exception::GATEWAY_NO_ANSWER) {
             self.dead_unit_time = Some(took);
+            // It answers at once for a unit that it has no route to.
+            if took > COSTLY_WAIT {
+                self.gateway_wait = self.gateway_wait.map(|it| faded(it, 8)).max(Some(took));
+            }
         }
     }
 

@@ -7,6 +7,7 @@
 //! | module | its one job |
 //! | --- | --- |
 //! | `review` | Which connections should exist, and whether the controller is in reach |
+//! | `unasked` | The limits of what the line does of its own accord |
 //! | `destination` | The address that a host name stands for |
 //! | `pollers` | The further connections that carry a slow controller's polls |
 //! | `readers` | The one that such a controller gets by default, once it has passed a trial |
@@ -37,6 +38,7 @@ pub(crate) mod sockets;
 mod step;
 pub(crate) mod stream;
 pub(crate) mod timing;
+mod unasked;
 mod workload;
 
 use qgate_config::Controller;
@@ -88,6 +90,8 @@ struct Connections {
     /// What the queue was last told, and how many connections had been made by then.
     reached: Option<(bool, u64)>,
     workload: Workload,
+    /// When to reset a closed connection whose other half the device has left open.
+    sweep_at: Instant,
     /// What the last review gave the connection for writes to do.
     mode: ChannelMode,
 }
@@ -96,6 +100,13 @@ impl Device {
     /// Whether it has been given a line, and so sockets.
     pub fn has_line(&self) -> bool {
         self.line.is_some()
+    }
+
+    /// Whether a drive may depend on a connection that is open here.
+    pub(crate) fn has_written_connection(&self) -> bool {
+        let connection =
+            self.line.as_ref().and_then(|it| it.connections.writes.connection.as_ref());
+        connection.is_some_and(|it| it.has_written)
     }
 
     /// Gives it a line, which must ask for the reads that an earlier one may not have seen answered.
@@ -116,6 +127,7 @@ impl Device {
             is_released: false,
             reached: None,
             workload: Workload::default(),
+            sweep_at: Instant::NEVER,
             mode: ChannelMode::Rest,
         };
         let line =
@@ -231,8 +243,8 @@ impl Line {
         self.connections.writes.can_promise().then(|| self.connections.readers.vetting())
     }
 
-    pub(crate) fn passed_vetting(&self) -> Option<Vetting> {
-        self.connections.readers.passed_vetting()
+    pub(crate) fn final_vetting(&self) -> Option<Vetting> {
+        self.connections.readers.final_vetting()
     }
 
     pub(crate) fn take_vetting(&mut self, vetting: Vetting) {
@@ -288,7 +300,7 @@ impl Connections {
     fn stay_steady(&mut self, step: &mut Step<'_>) -> Option<Instant> {
         let connection = self.writes.connection.as_ref().filter(|_| step.profile.is_steady)?;
         let steady_until = connection.steady_until(&step.timing());
-        if step.now >= steady_until || !self.is_cell_unchanged(step) {
+        if step.now >= steady_until.min(self.sweep_at) || !self.is_cell_unchanged(step) {
             return None;
         }
         if step.profile.speed.is_slow() {
@@ -301,10 +313,10 @@ impl Connections {
         Some(steady_until.min(self.next_chore(step)))
     }
 
-    /// When the queue has something ready that waits for no event, or the name is to be looked up.
+    /// When the queue has something ready that waits for no event, or the name or the sockets need a look.
     fn next_chore(&self, step: &Step<'_>) -> Instant {
-        let due_at = step.queue().due_at;
-        if due_at > step.now { due_at.min(self.aim.look_up_at) } else { self.aim.look_up_at }
+        let (due_at, own_at) = (step.queue().due_at, self.aim.look_up_at.min(self.sweep_at));
+        if due_at > step.now { due_at.min(own_at) } else { own_at }
     }
 
     /// Tells the queue from when nothing shows that a request in its way is with the device.

@@ -48,11 +48,21 @@ impl Onlookers {
         if self.is_proven() { self.channel.in_flight() } else { 0 }
     }
 
-    pub(crate) fn drive(&mut self, step: &mut Step<'_>, is_wanted: bool, writes: &Channel) {
+    pub(crate) fn has_slot(&self) -> bool {
+        self.since.is_some()
+    }
+
+    pub(crate) fn drive(
+        &mut self,
+        step: &mut Step<'_>,
+        (is_wanted, free_slots): (bool, usize),
+        writes: &Channel,
+    ) {
         let now = step.now;
         // The device may close the first connection for it, so that must have nothing to lose.
         if self.since.is_none()
             && is_wanted
+            && free_slots > 0
             && writes.idle_since() != Instant::NEVER
             && step.queue().has_onlooker()
             && self.take_polls(step)

@@ -1,7 +1,7 @@
 //! The further connections that carry a slow controller's polls.
 //!
 //! A controller that serves one request on each connection in each scan gets through as many polls
-//! as it has connections, and a write never waits out a poll on a connection that carries none.
+//! as it has connections, and a write never waits out a screen's poll. A writer's own stay with its writes.
 //! A fast controller gains nothing, so it keeps its other slots free for a successor.
 
 use std::time::Duration;
@@ -56,7 +56,13 @@ impl Pollers {
     }
 
     /// Drives the connections, adds one while polls wait for want of it, and drops idle ones.
-    pub(crate) fn drive(&mut self, step: &mut Step<'_>, is_wanted: bool, writes: &Channel) {
+    pub(crate) fn drive(
+        &mut self,
+        step: &mut Step<'_>,
+        (is_wanted, free_slots): (bool, usize),
+        writes: &Channel,
+    ) {
+        let slots_max = self.slots() + free_slots;
         let limit = if is_wanted { limit(step) } else { 0 };
         for place in 0..self.pollers.len() {
             self.drive_one(step, place, place < limit);
@@ -66,7 +72,10 @@ impl Pollers {
         {
             self.give_up(step, newest);
         }
-        if self.serving() < limit && self.would_use_another(step, writes) {
+        if self.serving() < limit
+            && self.slots() < slots_max
+            && self.would_use_another(step, writes)
+        {
             let place = self.pollers.iter().position(|it| it.mode == ChannelMode::Rest);
             let place = place.unwrap_or_else(|| {
                 let channel = Channel::new(SocketId(SocketId::POLLS.0 + self.pollers.len()));
@@ -78,7 +87,7 @@ impl Pollers {
                 self.pollers.len() - 1
             });
             self.pollers[place].mode =
-                ChannelMode::Serve(Accepts::Polls(SocketId::POLLS.0 + place), None);
+                ChannelMode::Serve(Accepts::Readers(SocketId::POLLS.0 + place), None);
             self.pollers[place].polled_at = step.now + step.settings().settle;
             self.drive_one(step, place, true);
         }
@@ -92,6 +101,13 @@ impl Pollers {
         self.pollers.iter().map(due_at).min().unwrap_or(Instant::NEVER)
     }
 
+    /// How many connections they have or are making, with those that are finishing their polls.
+    pub(crate) fn slots(&self) -> usize {
+        let has_slot =
+            |it: &&Poller| it.mode != ChannelMode::Rest || it.channel.connection.is_some();
+        self.pollers.iter().filter(has_slot).count()
+    }
+
     fn serving(&self) -> usize {
         self.pollers.iter().filter(|poller| poller.mode != ChannelMode::Rest).count()
     }
@@ -101,7 +117,8 @@ impl Pollers {
         step.now >= self.grow_at
             && !step.profile.keeps_polls_with_writes()
             && serving.all(|it| has_poll(&it.channel))
-            && (step.queue().has_polls() || !step.settings().settle.is_zero() && has_poll(writes))
+            && (step.queue().has_reader_s_poll()
+                || !step.settings().settle.is_zero() && has_poll(writes))
     }
 
     fn drive_one(&mut self, step: &mut Step<'_>, place: usize, is_allowed: bool) {

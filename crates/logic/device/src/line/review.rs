@@ -29,26 +29,31 @@ impl Connections {
         if std::mem::replace(&mut self.source, step.cell.source) != step.cell.source {
             self.writes.handle_source(self.source);
         }
+        step.device.queue.ways.differ_by_address = self.source != WriteSource::Own;
         self.set_wanted(step, step.cell.is_wanted);
         let mode = loop {
             self.watch_for_takeover(step);
             let mode = self.mode(step);
             let aside = self.onlookers.in_flight();
-            let is_held = self.holds_writes(step);
+            let is_held = self.holds_writes();
             step.profile.in_flight_elsewhere = if is_held { usize::MAX } else { aside };
             self.writes.drive(step, mode);
             let asked = (step.profile.probe.turn(), step.profile.must_reconnect);
             let is_serving = mode != ChannelMode::Rest
                 && self.writes.has_been_accepted()
                 && self.new_settings.is_none();
-            self.onlookers.drive(step, is_serving, &self.writes);
+            let free_slots = self.free_slots(step);
+            self.onlookers.drive(step, (is_serving, free_slots), &self.writes);
             step.profile.in_flight_elsewhere = 0;
+            let had_first = self.writes.connection.is_some();
             self.readers.drive(step, (is_serving, step.cell.source), &mut self.writes);
-            self.polls.drive(step, is_serving, &self.writes);
+            self.polls.drive(step, (is_serving, self.free_slots(step)), &self.writes);
             // Each part may have learnt something that changes another's work.
             let is_settled = !self.finish_hanging_up(step)
                 && asked == (step.profile.probe.turn(), step.profile.must_reconnect)
-                && is_held == self.holds_writes(step)
+                && is_held == self.holds_writes()
+                && had_first == self.writes.connection.is_some()
+                && free_slots >= self.free_slots(step)
                 && aside <= self.onlookers.in_flight();
             if !self.apply_settings(step) && is_settled && self.mode(step) == mode {
                 break mode;
@@ -64,6 +69,7 @@ impl Connections {
         step.device.work.set_running(step.cell.clock, is_working);
         self.mode = mode;
         self.review_health(step);
+        self.sweep_at = step.sockets.sweep();
         let own_at = self
             .writes
             .wake_at(step.now, step.profile, mode)
@@ -72,19 +78,19 @@ impl Connections {
         step.profile.is_steady = is_working && self.is_steady(step);
         let (now, profile) = (step.now, &*step.profile);
         let lacks_connection = self.writes.connection.is_none();
-        [self.release_at(profile)]
+        [self.release_at(profile), step.hushed_until()]
             .into_iter()
             .chain(lacks_connection.then(|| self.unreachable_at(step)))
             .filter(|&at| at > now)
             .fold(own_at, Instant::min)
             .min(self.polls.wake_at(now, profile))
-            .min(self.readers.wake_at(now, profile))
+            .min(self.readers.wake_at(now, profile, &self.writes))
             .min(self.onlookers.wake_at(now, profile))
     }
 
     /// Whether the connection for writes stays open, and takes no request for the moment.
-    fn holds_writes(&self, step: &Step<'_>) -> bool {
-        self.readers.holds_first(step.now) || self.new_settings.is_some() && self.keeps_connection
+    fn holds_writes(&self) -> bool {
+        self.readers.holds_first() || self.new_settings.is_some() && self.keeps_connection
     }
 
     /// Whether another review would find nothing new until something out of the ordinary happens.
@@ -163,7 +169,7 @@ impl Connections {
             return ChannelMode::Rest;
         }
         let accepts = if self.polls.take_polls(step) {
-            Accepts::Writes
+            Accepts::Writers
         } else if self.onlookers.take_polls(step) {
             Accepts::Commands
         } else {
@@ -218,7 +224,8 @@ impl Connections {
                 && it.stream.socket == SocketId::WRITES
                 && it.flights().all(|it| it.job.is_probe())
         };
-        if self.new_settings.is_none() && !self.is_outdated() || !self.open().all(is_done) {
+        let is_busy = self.readers.holds_first() || !self.open().all(is_done);
+        if self.new_settings.is_none() && !self.is_outdated() || is_busy {
             return false;
         }
         if !is_kept {
@@ -229,7 +236,7 @@ impl Connections {
         let settings = self.new_settings.take().map_or_else(|| profile.settings.clone(), |it| *it);
         if settings.address != profile.settings.address || self.aim.is_outdated() {
             (profile.familiar, profile.read_whole) = Default::default();
-            profile.health.dead_unit_time = None;
+            (profile.health.dead_unit_time, profile.health.gateway_wait) = (None, None);
             self.readers = Readers::new();
         }
         if settings.address != profile.settings.address {

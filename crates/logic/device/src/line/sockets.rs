@@ -114,6 +114,12 @@ pub trait Sockets {
         self.close(socket);
     }
 
+    /// Resets the connections that the controller has left half open after a [patient](Parting::Patient)
+    /// close. Says when the next is due.
+    fn sweep(&mut self) -> Instant {
+        Instant::NEVER
+    }
+
     /// Resets the connection. What it has not sent is never sent.
     fn close(&mut self, socket: SocketId);
 
@@ -145,7 +151,7 @@ pub trait Sockets {
 /// How an ordinary close goes on, once the controller's TCP has taken the end of the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Parting {
-    /// Its program closes the other half when it likes.
+    /// Its program gets a second to close the other half. Some never do, and only a reset frees their socket.
     Patient,
     /// A reset follows, which frees the slot of a program that hangs, and this machine's port.
     Brisk,

@@ -14,6 +14,8 @@ pub(crate) const ACK_POLL: Duration = part(ACK_DELAY_USUAL, 25);
 /// The first wait for a near controller's handshake. TCP would repeat a lost SYN only after a second.
 pub(crate) const HANDSHAKE_WAIT: Duration = part(ACK_DELAY_USUAL, 2);
 pub(crate) const HANDSHAKE_WAIT_MAX: Duration = HANDSHAKE_WAIT.saturating_mul(64);
+/// A gateway that gives up on a unit faster than this holds nobody up.
+pub(crate) const COSTLY_WAIT: Duration = HANDSHAKE_WAIT;
 /// The most that a controller which has never answered is taken to be away.
 pub(crate) const ROUND_TRIP_GUESS_MAX: Duration = ACK_DELAY_USUAL.saturating_mul(2);
 /// The least pause between two attempts to connect.

@@ -8,6 +8,7 @@ mod entries;
 mod polls;
 #[cfg(test)]
 mod tests;
+mod ways;
 mod writers;
 mod writes;
 
@@ -18,6 +19,7 @@ use qgate_types::{Instant, Timing};
 
 use self::entries::Entries;
 use self::polls::{Crowd, PollEntry, Returning};
+use self::ways::Ways;
 pub(crate) use self::writers::CarriedWriter;
 pub use self::writers::Presence;
 use self::writers::Writers;
@@ -42,6 +44,7 @@ pub struct Queue {
     returning: Returning,
     crowd: Crowd,
     pub(crate) writers: Writers,
+    pub(crate) ways: Ways,
     /// The next poll was last found to need another connection than the one for writes.
     has_onlooker: bool,
     /// Until then the polls wait for others to share their packet.
@@ -69,6 +72,8 @@ pub struct Queue {
     last_deadline: Instant,
     /// How long an answer takes, if the controller is [`SLOW`].
     answer_time: Option<Duration>,
+    /// The longest that one has lately taken.
+    pub(crate) longest_answer_time: Duration,
     /// When the last write left, if the next was then ready to follow it.
     backlog_since: Option<Instant>,
     /// How long a write last had to wait for the one before it.
@@ -168,8 +173,12 @@ impl Queue {
     /// Notes the answer to a write of `station`, which may be one of a recipe's. A poll that slipped
     /// in now would cost the next write, if the controller takes one request at a time and is slow.
     pub(crate) fn expect_next_write(&mut self, now: Instant, station: StationKey, timing: &Timing) {
+        // One short scan doesn't make the next one bearable.
+        let is_slow = |&it: &Duration| {
+            it.max(self.longest_answer_time) > timing.cutoff() - timing.wire_margin()
+        };
         self.download = (self.answer_time)
-            .filter(|&it| it > timing.cutoff() - timing.wire_margin() && !self.has_writes())
+            .filter(|it| is_slow(it) && !self.has_writes())
             .map(|it| (station, now + it / 3));
     }
 
@@ -222,7 +231,7 @@ impl Queue {
         let writes_have_the_turn = match accepts {
             _ if !self.has_polls() => return None,
             Accepts::Writes => return None,
-            Accepts::Polls(_) | Accepts::Readers(_) => false,
+            Accepts::Polls | Accepts::Readers(_) => false,
             _ if self.is_amid_download(at.now, is_write_free) => true,
             _ if is_write_free => self.write_streak < WRITE_STREAK_MAX,
             _ => self.is_early_in_scan(at.now) || self.saves_turn_for_write(at),
@@ -235,7 +244,7 @@ impl Queue {
         if matches!(accepts, Accepts::Readers(_)) {
             return Some(place);
         }
-        self.has_onlooker = self.writers.is_onlooker(at.now, self.polls[place].asker.station);
+        self.has_onlooker = self.is_onlooker(at.now, self.polls[place].asker.station);
         let is_its_own = match accepts {
             Accepts::Commands => !self.has_onlooker,
             Accepts::Onlookers(_) => self.has_onlooker,

@@ -124,7 +124,7 @@ impl Queue {
             let shares = |other: &&PollEntry| {
                 other.asker.station == it.asker.station || other.poll.is_twin_of(&it.poll)
             };
-            if self.writers.is_reader(it.asker.station) && !apart.iter().any(shares) {
+            if self.is_reader(it.asker.station) && !apart.iter().any(shares) {
                 apart.push(it);
             }
         }
@@ -135,6 +135,11 @@ impl Queue {
             _ => streak.saturating_sub(1),
         };
         *size = if *streak == 0 { 0 } else { count.max(*size) };
+    }
+
+    /// Whether a poll waits that a further connection could take.
+    pub(crate) fn has_reader_s_poll(&self) -> bool {
+        self.polls.waiting().any(|it| self.is_reader(it.asker.station))
     }
 
     /// The unit of the first poll.
@@ -159,7 +164,7 @@ impl Queue {
         let poll = Poll { number: self.poll_count, unit, pdu: ReadPdu::from_slice(pdu) };
         let entry = PollEntry { poll, asker, worked, expires, round, state: PollState::Waiting };
         self.polls.insert(self.polls.partition_point(|it| it.round <= round), entry);
-        if self.answer_time.is_some() && self.writers.is_reader(asker.station) {
+        if self.answer_time.is_some() && self.is_reader(asker.station) {
             self.count_crowd();
         }
         (self.polls.len() > POLLS_MAX).then(|| self.polls.remove(POLLS_MAX).asker)
@@ -262,7 +267,7 @@ impl Queue {
                     && self.is_in_order(other, connection)
                     && (accepts == Accepts::Writers || self.belongs_to(accepts, other))
                     && (!matches!(accepts, Accepts::Onlookers(_))
-                        || self.writers.is_onlooker(at, self.polls[other].asker.station))
+                        || self.is_onlooker(at, self.polls[other].asker.station))
             });
         }
         poll
@@ -271,8 +276,8 @@ impl Queue {
     /// Whether the poll at `place` is for this connection, where readers have one of their own.
     fn belongs_to(&self, accepts: Accepts, place: usize) -> bool {
         match accepts {
-            Accepts::Writers => !self.writers.is_reader(self.polls[place].asker.station),
-            Accepts::Readers(_) => self.writers.is_reader(self.polls[place].asker.station),
+            Accepts::Writers => !self.is_reader(self.polls[place].asker.station),
+            Accepts::Readers(_) => self.is_reader(self.polls[place].asker.station),
             _ => true,
         }
     }

@@ -173,11 +173,11 @@ fn a_poll_shares_nothing_before_its_station_s_earlier_polls_have_ended() {
     rig.poll(2, &BLOCK);
     rig.poll(3, &OTHER_BLOCK);
     rig.poll(3, &BLOCK);
-    assert_eq!(rig.serve(Accepts::Polls(2), MS), [1]);
-    let other = rig.next(Accepts::Polls(2)).unwrap();
-    assert!(rig.next(Accepts::Polls(3)).is_none());
+    assert_eq!(rig.serve(Accepts::Readers(2), MS), [1]);
+    let other = rig.next(Accepts::Readers(2)).unwrap();
+    assert!(rig.next(Accepts::Readers(3)).is_none());
     assert_eq!(rig.answer(other), [2]);
-    assert_eq!(rig.serve(Accepts::Polls(3), MS), [3]);
+    assert_eq!(rig.serve(Accepts::Readers(3), MS), [3]);
 }
 
 #[test]
@@ -193,20 +193,20 @@ fn a_greedy_host_delays_another_by_one_poll_and_crowds_out_only_itself() {
 fn screens_of_a_slow_controller_fall_into_step_and_one_that_stays_away_is_not_waited_for() {
     let mut rig = Rig::new(30 * MS);
     rig.poll(1, &BLOCK);
-    let first = rig.next(Accepts::Polls(2)).unwrap();
+    let first = rig.next(Accepts::Readers(2)).unwrap();
     rig.poll(2, &BLOCK);
-    assert!(rig.next(Accepts::Polls(3)).is_none());
+    assert!(rig.next(Accepts::Readers(3)).is_none());
     rig.now = rig.now + 30 * MS;
     assert_eq!(rig.answer(first), [1]);
-    assert!(rig.next(Accepts::Polls(2)).is_none());
+    assert!(rig.next(Accepts::Readers(2)).is_none());
     rig.poll(1, &BLOCK);
-    assert_eq!(rig.serve(Accepts::Polls(2), 30 * MS), [2, 3]);
+    assert_eq!(rig.serve(Accepts::Readers(2), 30 * MS), [2, 3]);
 
     rig.poll(2, &BLOCK);
-    assert!(rig.next(Accepts::Polls(2)).is_none());
+    assert!(rig.next(Accepts::Readers(2)).is_none());
     assert_eq!(rig.queue.due_at, rig.now + 10 * MS);
     rig.now = rig.now + 10 * MS;
-    assert_eq!(rig.serve(Accepts::Polls(2), 30 * MS), [4]);
+    assert_eq!(rig.serve(Accepts::Readers(2), 30 * MS), [4]);
 }
 
 #[test]
@@ -504,6 +504,7 @@ fn commanded_by_spares_that_drive_and_still_shows_its_station_s_loss() {
         rig.screens.extend(is_named_first.then_some(screen));
         [screen, station].into_iter().for_each(|it| rig.write_and_stay(it));
         rig.screens.push(screen);
+        rig.queue.writers.note_new_commanders();
         for _ in 0..2 * CALLS_MAX {
             rig.call_roll(&[screen, station], Some((station, Accepts::Commands)));
         }
@@ -515,6 +516,50 @@ fn commanded_by_spares_that_drive_and_still_shows_its_station_s_loss() {
         assert!(!rig.hangs_up_after(GRACE));
         rig.leave(station);
         assert!(rig.hangs_up_after(GRACE));
+    }
+}
+
+/// Bug 4042.
+#[test]
+fn a_station_that_may_no_longer_write_is_followed_until_it_leaves() {
+    let mut rig = Rig::new(Duration::ZERO);
+    rig.write_and_stay(1);
+    rig.screens.push(1);
+    (0..2 * CALLS_MAX).for_each(|_| rig.call_roll(&[1], Some((1, Accepts::Commands))));
+    assert!(!rig.hangs_up_after(GRACE), "the drive stops");
+    rig.leave(1);
+    assert!(rig.hangs_up_after(GRACE), "the drive runs on");
+}
+
+/// Bug 4045.
+#[test]
+fn a_named_station_is_silent_only_once_all_its_connections_are() {
+    for (is_named, other, stops) in [(true, 2, false), (true, 12, true), (false, 2, true)] {
+        let mut rig = Rig::new(Duration::ZERO);
+        rig.queue.ways.has_commanders = is_named;
+        [1, other].into_iter().for_each(|it| rig.write_and_stay(it));
+        (0..CALLS_MAX).for_each(|_| rig.call_roll(&[1, other], Some((other, Accepts::Commands))));
+        assert_eq!(rig.hangs_up_after(GRACE), stops, "{is_named}, {other}");
+    }
+}
+
+/// Bug 4041.
+#[test]
+fn reads_follow_the_write_of_their_connection_or_of_their_host_where_addresses_differ() {
+    for (differ_by_address, has_commanders, at_first, later) in [
+        (false, false, [false, true, true], [false, true, true]),
+        (true, false, [false, false, true], [false, false, true]),
+        (true, true, [false, false, true], [true; 3]),
+    ] {
+        let mut rig = Rig { screens: vec![1], ..Rig::default() };
+        rig.queue.ways.differ_by_address = differ_by_address;
+        rig.queue.ways.has_commanders = has_commanders;
+        let are_readers = |rig: &Rig| [1, 2, 12].map(|it| rig.queue.is_reader(address_of(it)));
+        rig.send_write(1);
+        rig.call_roll(&[1], None);
+        assert_eq!(are_readers(&rig), at_first);
+        (0..2 * CALLS_MAX).for_each(|_| rig.call_roll(&[1], None));
+        assert_eq!(are_readers(&rig), later);
     }
 }
 

@@ -60,6 +60,8 @@ struct Writer {
     joined_at: Instant,
     /// It has written since the last hang-up, so its polls may feed the watchdog.
     may_feed: bool,
+    /// `commanded_by` has changed since it last wrote.
+    may_be_relieved: bool,
     /// The roll calls since its node named it, and since its latest request.
     missed_calls: u8,
     silent_calls: u8,
@@ -89,10 +91,16 @@ impl Writers {
     /// Notes that a write of `station` goes to the controller.
     pub(super) fn note_write(&mut self, now: Instant, station: StationKey) {
         let place = self.enter(now, station);
-        (self.present[place].may_feed, self.heard_at) = (true, Some(now));
+        let Writer { may_feed, may_be_relieved, .. } = &mut self.present[place];
+        (*may_feed, *may_be_relieved, self.heard_at) = (true, false, Some(now));
     }
 
-    /// The same for a poll.
+    /// Notes that `commanded_by` has changed, and may now leave some of them out.
+    pub(crate) fn note_new_commanders(&mut self) {
+        self.present.iter_mut().for_each(|it| it.may_be_relieved = true);
+    }
+
+    /// Notes that a poll of `station` goes to the controller.
     pub(super) fn note_poll(&mut self, now: Instant, station: StationKey) {
         if self.may_feed(station) {
             self.heard_at = Some(now);
@@ -109,16 +117,6 @@ impl Writers {
         if let Ok(place) = self.place_of(station) {
             (self.present[place].missed_calls, self.present[place].silent_calls) = (0, 0);
         }
-    }
-
-    /// Whether a poll of `station` would feed a watchdog in a writer's place.
-    pub(super) fn is_onlooker(&self, now: Instant, station: StationKey) -> bool {
-        self.heard_at.is_some_and(|at| now >= at + GRACE) && !self.may_feed(station)
-    }
-
-    /// Whether `station` is known to feed no watchdog. A new leader first needs a whole roll call.
-    pub(super) fn is_reader(&self, station: StationKey) -> bool {
-        self.calls_to_enrol < CALLS_MAX - 2 && !self.may_feed(station)
     }
 
     pub(super) fn have_left(&self) -> bool {
@@ -146,8 +144,14 @@ impl Writers {
                 0 => earlier.map_or(now, |it| it.joined_at),
                 _ => Instant::default(),
             };
-            let writer =
-                Writer { station, joined_at, may_feed: true, missed_calls: 0, silent_calls: 0 };
+            let writer = Writer {
+                station,
+                joined_at,
+                may_feed: true,
+                may_be_relieved: false,
+                missed_calls: 0,
+                silent_calls: 0,
+            };
             self.present.insert(place, writer);
             place
         })
@@ -170,13 +174,19 @@ impl Writers {
         loss.stayed = loss.stayed.max(stayed);
     }
 
-    /// Notes the loss of those whose silence the device can't have seen.
-    fn note_silences(&mut self, now: Instant) {
+    /// Notes the loss of those whose silence the device can't have seen. A station that `is_named` is
+    /// one commander, however many connections it writes on.
+    fn note_silences(&mut self, now: Instant, is_named: bool) {
         let is_used = std::mem::take(&mut self.is_used);
-        let is_waiting =
-            |station| self.owed.iter().any(|it| it.station == station && now < it.until);
+        let is_heard = |writer: &Writer| {
+            writer.silent_calls < CALLS_MAX
+                || self.owed.iter().any(|it| it.station == writer.station && now < it.until)
+        };
+        let is_host_heard = |station: StationKey| {
+            self.present.iter().any(|it| it.station.shares_host(station) && is_heard(it))
+        };
         let silent = self.present.iter().filter(|it| {
-            is_used && it.may_feed && it.silent_calls >= CALLS_MAX && !is_waiting(it.station)
+            is_used && it.may_feed && !is_heard(it) && !(is_named && is_host_heard(it.station))
         });
         if let Some(joined_at) = silent.map(|it| it.joined_at).min() {
             self.note_loss(now, now.since(joined_at));
@@ -193,13 +203,30 @@ impl Writers {
 }
 
 impl Queue {
+    /// Whether a poll of `station` would feed a watchdog in a writer's place.
+    pub(super) fn is_onlooker(&self, now: Instant, station: StationKey) -> bool {
+        self.writers.heard_at.is_some_and(|at| now >= at + GRACE) && self.only_reads(station)
+    }
+
+    /// Whether the polls of `station` are known to be free of the connection for writes. A new leader
+    /// first needs a whole roll call.
+    pub(super) fn is_reader(&self, station: StationKey) -> bool {
+        self.writers.calls_to_enrol < CALLS_MAX - 2 && self.only_reads(station)
+    }
+
+    fn only_reads(&self, station: StationKey) -> bool {
+        !self.writers.may_feed(station) && !self.ways.has(station)
+    }
+
     /// Takes a node's word of a station that has written.
     pub fn handle_presence(&mut self, now: Instant, word: Presence) {
         let (Presence { station, may_command, has_left }, writers) = (word, &mut self.writers);
-        if !may_command {
-            // It may have written under another plant file.
+        self.ways.note_presence(station, writers.calls_to_enrol > 0);
+        let known = writers.place_of(station).ok().map(|place| writers.present[place]);
+        // A station that has only lost its right to write may still have a drive running.
+        if !may_command && known.is_some_and(|it| it.may_be_relieved) {
             writers.remove(station);
-        } else if writers.calls_to_enrol > 0 || writers.place_of(station).is_ok() {
+        } else if known.is_some() || may_command && writers.calls_to_enrol > 0 {
             let place = writers.enter(now, station);
             writers.present[place].missed_calls = 0;
         }
@@ -218,7 +245,13 @@ impl Queue {
     /// Notes that this node has become the leader in another's place.
     pub fn handle_takeover(&mut self) {
         let owed = std::mem::take(&mut self.writers.owed);
-        self.writers = Writers { calls_to_enrol: CALLS_MAX - 1, owed, ..Writers::default() };
+        self.writers = Writers { owed, ..Writers::default() };
+        self.enrol_writers();
+    }
+
+    /// Has the next roll calls add those that have written under other leaders.
+    pub(crate) fn enrol_writers(&mut self) {
+        self.writers.calls_to_enrol = CALLS_MAX - 1;
     }
 
     /// Forgets them, since their connection is no longer here.
@@ -255,7 +288,8 @@ impl Queue {
             it.silent_calls = it.silent_calls.saturating_add(1);
         }
         writers.departed.retain(|it| it.missed_calls < CALLS_MAX);
-        writers.note_silences(now);
+        writers.note_silences(now, self.ways.has_commanders);
+        self.ways.call_roll();
         while let Some(gone) = self.writers.present.iter().find(|it| it.missed_calls >= CALLS_MAX) {
             self.handle_station_left(now, gone.station);
         }
@@ -265,7 +299,10 @@ impl Queue {
     /// Whether a roll call has anybody to look for.
     pub fn has_writers(&self) -> bool {
         let Writers { present, departed, calls_to_enrol, .. } = &self.writers;
-        !present.is_empty() || !departed.is_empty() || *calls_to_enrol > 0
+        !present.is_empty()
+            || !departed.is_empty()
+            || *calls_to_enrol > 0
+            || self.ways.has_connections()
     }
 
     /// Keeps the connection for `station`, if more may follow `answer`.
@@ -287,7 +324,7 @@ impl Queue {
         self.has_news |= self.writers.have_left();
     }
 
-    pub(super) fn take_hang_up(&mut self, now: Instant) -> Option<Demand> {
+    pub(crate) fn take_hang_up(&mut self, now: Instant) -> Option<Demand> {
         let Loss { at, stayed } = self.writers.loss?;
         // The lost station's own writes go first, and no stream of later ones puts it off.
         if self.first_write().is_some_and(|it| it.arrival <= at) {
@@ -304,6 +341,7 @@ impl Queue {
         self.writers.loss = None;
         // They would feed a watchdog that goes by the address, on the next connection too.
         self.writers.present.iter_mut().for_each(|it| it.may_feed = false);
+        self.ways.forget_connections();
         Some(Demand::HangUp { stayed })
     }
 }

@@ -277,6 +277,7 @@ impl Queue {
             entry.write;
         let send_by = deadline.min(entry.write.leased_until(at.quorum));
         let pdu = std::mem::take(&mut entry.write.pdu);
+        self.ways.note_write(station);
         if may_command {
             self.writers.note_write(at.now, station);
         }

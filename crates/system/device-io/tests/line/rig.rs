@@ -503,13 +503,10 @@ impl Script {
     }
 }
 
-/// The screen has an address of its own.
+/// Each screen has an address of its own.
 fn station_of(unit: u8) -> StationKey {
-    std::net::SocketAddr::from((
-        [10, 0, 0, 1],
-        1 + SCREENS.iter().position(|&it| it == unit).map_or(0, |it| it as u16 + 1),
-    ))
-    .into()
+    let place = SCREENS.iter().position(|&it| it == unit).map_or(0, |it| it as u8 + 1);
+    std::net::SocketAddr::from(([10, 0, 0, 1 + place], 1)).into()
 }
 
 /// Nothing lies in transit in these tests' networks, so a hold ends soon after its write's deadline.

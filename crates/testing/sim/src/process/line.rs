@@ -114,6 +114,10 @@ impl Sockets for System<'_> {
     fn configure(&mut self, _: &Controller) {}
 
     fn dial(&mut self, id: SocketId, dial: Dial) -> Result<SocketPath, DialError> {
+        let open = self.host.lines[self.controller()].iter().flatten();
+        let held = open.filter(|&&it| !self.env.field.sockets[it].is_ping).count();
+        let limit = self.env.settings.line_settings().max_connections.unwrap_or(usize::MAX);
+        assert!(dial.is_ping || held < limit, "a line exceeds max_connections");
         let port = dial.source.map(|source| source.port());
         let socket = self.env.connect(self.caller, self.controller(), id, port, dial.is_ping);
         self.env.field.sockets[socket].is_shared = dial.is_shared;

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use super::probes::must_spare;
+use super::probes::{is_hang_up_costly, must_spare};
 use super::{Channel, has_worked, is_on_trial};
 use crate::Supersedes;
 use crate::border::LineEvent;
@@ -102,7 +102,7 @@ impl Channel {
             self.dialer.reuse(source, closed.was_reset, is_half_open);
         }
         if self.carries_writes() && !is_done_with && step.profile.must_answer_first() {
-            step.profile.probe.demand();
+            demand_probe(step);
         }
         let Ending::Failed(trouble) = ending else { return };
         if matches!(trouble, Trouble::MissedFence) {
@@ -139,6 +139,17 @@ impl Channel {
         }
         self.note_outage(step, trouble);
     }
+}
+
+/// Has the next connection answer a probe. After a hang-up that could feed a watchdog, so it waits for a
+/// station's request. If that could cost a write, it takes a drive that the plant file declares.
+fn demand_probe(step: &mut Step<'_>) {
+    let probe = &step.profile.probe;
+    let may_wait = step.profile.hangs_up.is_some()
+        && (!probe.is_demanded() || probe.is_put_off)
+        && (step.queue().ways.has_commanders || !is_hang_up_costly(step));
+    step.profile.probe.demand();
+    step.profile.probe.is_put_off = may_wait;
 }
 
 /// Holds the end of `connection` against the poll that the device was at, if any. Says if that is

@@ -117,8 +117,8 @@ impl Channel {
 
     /// Sends a probe now, if the connection has room.
     pub(crate) fn send_probe(&mut self, step: &mut Step<'_>) {
-        let Some(connection) = self.connection.take() else { return };
-        self.add_probe(step, &connection);
+        let Some(mut connection) = self.connection.take() else { return };
+        self.add_probe(step, &mut connection);
         self.send_batch(step, connection);
     }
 
@@ -243,7 +243,7 @@ impl Channel {
 
     /// Whether the next write leaves without waiting for the answer to a poll, which it may not outlast.
     /// Its own station has sent it behind that poll, so a cable would bring the device both. Only a device
-    /// that has passed the trial of a second connection is known to be no gateway.
+    /// that has further connections is known to be no gateway.
     fn may_follow_poll(
         &self,
         step: &Step<'_>,
@@ -311,8 +311,8 @@ impl Channel {
         Ok(self.retire(step, connection).then_some(Ending::Retired))
     }
 
-    fn add_probe(&mut self, step: &Step<'_>, connection: &DeviceConnection) {
-        if connection.room(step.now, step.profile) > 0 {
+    fn add_probe(&mut self, step: &mut Step<'_>, connection: &mut DeviceConnection) {
+        if self.room(step, connection) > 0 {
             self.batch.extend(probe(step).filter(|it| !step.profile.refuses(it)));
         }
     }

@@ -143,13 +143,9 @@ pub(super) fn obey(step: &mut Step<'_>, connection: &mut DeviceConnection, deman
 /// A write that comes just as the connection ends may expire before the next is ready. That price
 /// isn't paid for a station that only called in.
 fn hang_up(step: &mut Step<'_>, stayed: Duration) {
-    let (timing, has_writers, profile) =
-        (step.timing(), step.queue().writers.are_present(), &mut *step.profile);
-    let mut wait = profile.round_trips.least().unwrap_or_default() + profile.settings.settle;
-    if profile.must_answer_first() {
-        wait += profile.speed.answer_time() + profile.settings.gap;
-    }
-    let is_costly = wait > timing.cutoff() - timing.wire_margin();
+    let (has_writers, is_costly) = (step.queue().writers.are_present(), is_hang_up_costly(step));
+    let profile = &mut *step.profile;
+    let wait = time_to_reconnect(profile);
     if is_costly && (stayed < wait + REACTION_MAX || profile.speaks_udp()) {
         return;
     }
@@ -157,6 +153,17 @@ fn hang_up(step: &mut Step<'_>, stayed: Duration) {
     if is_costly || has_writers {
         profile.health.hung_up_at = Some(step.now);
     }
+}
+
+/// Whether a write couldn't wait for the next connection.
+pub(super) fn is_hang_up_costly(step: &Step<'_>) -> bool {
+    time_to_reconnect(step.profile) > step.timing().cutoff() - step.timing().wire_margin()
+}
+
+fn time_to_reconnect(profile: &Profile) -> Duration {
+    let probe_time = profile.speed.answer_time() + profile.settings.gap;
+    let wait = profile.round_trips.least().unwrap_or_default() + profile.settings.settle;
+    if profile.must_answer_first() { wait + probe_time } else { wait }
 }
 
 pub(super) fn probe(step: &Step<'_>) -> Option<Job> {

@@ -17,6 +17,20 @@ use crate::line::step::Step;
 use crate::request::{Accepts, Dispatch, WriteResult};
 
 impl Channel {
+    /// How many requests `connection` may be given, the line's own included.
+    pub(super) fn room(&self, step: &mut Step<'_>, connection: &mut DeviceConnection) -> usize {
+        if !step.is_hushed() || connection.has_repeat() {
+            return connection.room(step.now, step.profile);
+        }
+        // A hang-up feeds nothing, and may be just what the device watches for.
+        if self.carries_writes()
+            && let Some(demand) = step.device.queue.take_hang_up(step.now)
+        {
+            obey(step, connection, demand);
+        }
+        0
+    }
+
     /// Takes as many requests as the connection has room for.
     pub(super) fn fill_batch(
         &mut self,
@@ -24,9 +38,7 @@ impl Channel {
         connection: &mut DeviceConnection,
         offered: Accepts,
     ) {
-        let room = connection
-            .room(step.now, step.profile)
-            .saturating_sub(step.profile.in_flight_elsewhere);
+        let room = self.room(step, connection).saturating_sub(step.profile.in_flight_elsewhere);
         while self.batch.len() < room
             && let Some(job) = self.next_job(step, connection, offered)
         {
@@ -58,7 +70,7 @@ impl Channel {
                 return false;
             }
             DropReason::Undeclared
-        } else if is_skipped
+        } else if (is_skipped || is_held_back && !units.may_end_connection(job.unit(), job.pdu()))
             && matches!(job, Job::Poll(_))
             && step.profile.health.dead_unit_time.is_some()
         {
@@ -135,7 +147,7 @@ fn is_skipped(step: &mut Step<'_>, job: &Job) -> bool {
     let is_told_in_time =
         profile.health.dead_unit_time.is_some_and(|it| it < profile.timeout_of(job));
     let may_defer = matches!(job, Job::Poll(_)) && is_told_in_time && profile.has_ids();
-    profile.units.backs_off(job.unit(), job.is_write(), now)
+    profile.units.backs_off(job, now)
         || may_defer && profile.units.defer_try(job.unit(), job.pdu(), now)
 }
 

@@ -68,15 +68,37 @@ impl DeviceConnection {
             return Ok(Parsed::Noise(length));
         }
         let parsed = self.parse_tcp(input, flight)?;
-        // A frame that was cut short ends with the start of the next, and garbage follows.
-        if let Parsed::Reply { frame, length, padding: 0 } = parsed
-            && length < input.len()
+        if let Parsed::Reply { frame, length, padding } = parsed
             && self.flights.len() + self.by_id.abandoned.len() > 1
-            && self.padding_before_next(&input[length..], Some(frame.transaction)).is_none()
         {
-            Frame::parse(&input[length..])?;
+            // A frame that was cut short ends with the start of the next, and garbage may follow.
+            if self.hides_another_reply(input, length) {
+                return Err(Garbled::CutShort);
+            }
+            if padding == 0
+                && length < input.len()
+                && self.padding_before_next(&input[length..], Some(frame.transaction)).is_none()
+            {
+                Frame::parse(&input[length..])?;
+            }
         }
         Ok(parsed)
+    }
+
+    /// Whether the reply to another request begins within the first `length` bytes, and not behind them.
+    fn hides_another_reply(&self, input: &[u8], length: usize) -> bool {
+        let begins = |at: usize, id: u16| {
+            let header = input.get(at..).and_then(<[u8]>::first_chunk);
+            matches!(header, Some(&[high, low, 0, 0, 0, 3..=255]) if [high, low] == id.to_be_bytes())
+        };
+        let ids = self.flights.iter().map(|it| it.transaction);
+        let ids = ids.chain(self.by_id.abandoned.iter().map(|it| it.0));
+        // Few places have a header's three zeros and its length, so the ids are seldom looked at.
+        let headers = input.windows(6).take(length).enumerate().skip(HEADER_LEN);
+        headers.filter(|(_, it)| matches!(it, [_, _, 0, 0, 0, 3..=255])).any(|(at, _)| {
+            let is_hidden = |id| begins(at, id) && !(length..input.len()).any(|it| begins(it, id));
+            ids.clone().any(is_hidden)
+        })
     }
 
     /// Gives `reply` to the request with its id, and says whether there is one. The unit id is no

@@ -234,7 +234,7 @@ impl DeviceConnection {
             Next::Probe => self.note_unproved_reply(step, &flight),
             Next::Serve => {
                 step.profile.units.clear(flight.job.unit(), flight.job.pdu());
-                step.profile.units.note_answer(flight.job.unit());
+                step.profile.units.note_answer(&flight.job);
                 self.end_unproved(step, flight, Some(reply.pdu));
             }
             Next::Withhold => self.withhold(step, flight, debtor, reply),
@@ -265,7 +265,10 @@ impl DeviceConnection {
         }
         if matches!(job, Job::Poll(_)) {
             probe.note_withheld_poll(now, timeout);
-            if debts.is_stuck(job.unit()) && settings.back_off_dead_units {
+            if debts.is_stuck(job.unit())
+                && !debts.is_served(job.unit())
+                && settings.back_off_dead_units
+            {
                 units.note_vain_poll(
                     job.unit(),
                     now,

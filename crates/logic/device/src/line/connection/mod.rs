@@ -268,6 +268,7 @@ impl DeviceConnection {
             self.stream.fence_by(step.sockets, self.fence_limit(), sent_at)?;
             self.stream.send(sent_at, step.sockets, &self.output)?;
             self.active_at = sent_at;
+            step.note_traffic(sent_at);
         }
         Ok(())
     }

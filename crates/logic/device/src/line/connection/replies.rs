@@ -2,7 +2,6 @@
 
 use std::io::ErrorKind;
 use std::mem;
-use std::time::Duration;
 
 use qgate_modbus::{Exception, Frame, reply_length};
 use qgate_types::Instant;
@@ -14,12 +13,10 @@ use crate::line::flight::{Flight, Job};
 use crate::line::health::Trouble;
 use crate::line::sockets::SocketId;
 use crate::line::step::Step;
-use crate::line::timing::{ACK_DELAY_USUAL, FRAME_GAP, HANDSHAKE_WAIT};
+use crate::line::timing::{ACK_DELAY_USUAL, COSTLY_WAIT, FRAME_GAP};
 
 /// Far more than the late answers that a device can owe.
 const STRAY_BYTES_MAX: usize = 64 << 10;
-/// A gateway that gives up on a unit faster than this holds nobody up.
-const COSTLY: Duration = HANDSHAKE_WAIT;
 
 impl DeviceConnection {
     pub(crate) fn handle_ready(&mut self, is_ending: bool) {
@@ -100,7 +97,7 @@ impl DeviceConnection {
         if !is_the_units {
             return;
         }
-        profile.units.note_answer(job.unit());
+        profile.units.note_answer(job);
         if flight.arrival.stalled_at.is_none() && !flight.trail.is_delayed {
             if profile.may_scan() && self.stream.socket == SocketId::WRITES {
                 took = profile.scan.note_answer(step.now, flight.sent_at, job.is_write());
@@ -113,6 +110,7 @@ impl DeviceConnection {
             speed.note_acknowledgement(took, flight.arrival.was_ack_delayed, job.is_write());
             if was_slow || speed.is_slow() {
                 step.device.queue.set_answer_time(speed.answer_time());
+                step.device.queue.longest_answer_time = speed.longest_answer_time();
             }
         }
     }
@@ -120,6 +118,7 @@ impl DeviceConnection {
     /// Counts a reply, even if it may be another request's.
     pub(super) fn count_reply(&mut self, step: &mut Step<'_>) {
         (self.answers, self.active_at) = (self.answers + 1, step.now);
+        step.note_traffic(step.now);
         step.profile.health.answered_at = Some(step.now);
         step.profile.health.silent_since = (!self.is_idle()).then_some(step.now);
     }
@@ -151,7 +150,7 @@ impl DeviceConnection {
         if !profile.settings.back_off_dead_units {
             return false;
         }
-        let backs_off = profile.units.note_failure(job.unit(), job.is_write(), now, waited);
+        let backs_off = profile.units.note_failure(job, now, waited);
         // A write that expires behind such polls never gets to show that its own unit is alive.
         let has_cost_a_write =
             mem::replace(&mut profile.units.expired_writes, queue.expired_writes)
@@ -274,12 +273,19 @@ impl DeviceConnection {
             // The gateway is well, and a second try would cost another unit a second write.
             let has_cost = |(unit, at)| unit != job.unit() && at > flight.sent_at;
             if profile.settings.back_off_dead_units
+                && !job.is_write()
                 && step.device.queue.last_expired.is_some_and(has_cost)
             {
                 profile.units.blame(job.unit());
             }
-            if took > COSTLY && Self::note_unit_failure(step, flight) {
+            let is_ignored = took > COSTLY_WAIT
+                && matches!(job, Job::Poll(_))
+                && profile.settings.back_off_dead_units
+                && profile.units.note_ignored(job.unit(), job.pdu(), now, took);
+            if took > COSTLY_WAIT && Self::note_unit_failure(step, flight) {
                 step.note(Trouble::UnitDown(job.unit()));
+            } else if is_ignored {
+                step.note(Trouble::poll_ignored(job.unit(), job.pdu()));
             }
             return false;
         }

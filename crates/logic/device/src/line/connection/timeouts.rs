@@ -15,6 +15,11 @@ impl DeviceConnection {
         self.silences == 0 && self.flights.len() == 1 && matches!(self.flights[0].job, Job::Poll(_))
     }
 
+    /// Whether a request has timed out since the last that was answered.
+    pub(crate) fn may_answer_late(&self) -> bool {
+        self.silences > 0
+    }
+
     /// The oldest request has been acknowledged, but not answered in time.
     pub(super) fn time_out_oldest(&mut self, step: &mut Step<'_>) -> Result<(), Trouble> {
         if self.take_odd_reply(step) {

@@ -8,7 +8,7 @@
 //! that, so the list never lacks a reply that is still to come. Silence proves nothing, since a
 //! stall can be of any length. So a station's request that has had no reply stays owed for good.
 //! A unit that ignores the probes can't end that, so its poll takes a reply that can only be to that
-//! very read, whichever time it was asked.
+//! very read. After a timeout one reply is first withheld, and a silence lets any older ones out.
 //!
 //! Silence stands in for proof only where the manual states that as an assumption: on a device that
 //! gets no probes, and for a unit that has replied to every station's request of this leader. That
@@ -73,8 +73,10 @@ struct Owed {
     is_alive: bool,
     /// It has since ignored a probe, and so may never prove anything.
     is_stuck: bool,
-    /// Its last reply has gone to a poll all the same.
+    /// Its last reply has gone to a poll all the same, or was withheld only since it `may_lag`.
     is_served: bool,
+    /// A request has timed out since its last silence, so its next reply may be that one's.
+    may_lag: bool,
     /// The last silence was a refused probe's, and another probe has followed it.
     has_followed_up: bool,
     /// That of the last withheld reply.
@@ -205,11 +207,17 @@ impl Debts {
     pub(super) fn note_lost_request(&mut self, unit: u8) {
         let owed = self.by_unit.entry(unit).or_default();
         (owed.needs_proof, owed.is_alive, owed.is_stuck) = (true, false, owed.is_served);
+        owed.may_lag = true;
     }
 
     /// Whether `unit` replies, but ignores the probes that would end its debt.
     pub(crate) fn is_stuck(&self, unit: u8) -> bool {
         self.by_unit.get(&unit).is_some_and(|it| it.is_stuck)
+    }
+
+    /// Whether its polls get its replies all the same.
+    pub(crate) fn is_served(&self, unit: u8) -> bool {
+        self.by_unit.get(&unit).is_some_and(|it| it.is_served)
     }
 
     /// Such a unit whose last reply has gone to nobody.
@@ -228,7 +236,7 @@ impl Debts {
         let is_same = self.requests(unit).all(|it| it == (unit, poll) || !matters(it.0, it.1));
         let Some(owed) = self.by_unit.get_mut(&unit) else { return false };
         owed.is_served = is_same && owed.is_stuck && owed.unknown == Unknown::No;
-        owed.is_served
+        owed.is_served && !owed.may_lag
     }
 
     pub(crate) fn has_ignored_probe(&self, unit: u8) -> bool {
@@ -394,7 +402,8 @@ impl Debts {
     /// Sends nothing until none of the debtor's replies has come for a `timeout`.
     pub(crate) fn await_silence(&mut self, withheld: Withheld, now: Instant, timeout: Duration) {
         if let Some(owed) = self.by_unit.get_mut(&withheld.debtor) {
-            (owed.is_alive, owed.is_served) = (true, false);
+            owed.is_served &= std::mem::take(&mut owed.may_lag);
+            owed.is_alive = true;
             owed.lead = match (withheld.lead, owed.lead) {
                 (Lead::Read(_), Lead::Exception) if withheld.was_probe => Lead::None,
                 (Lead::Read(_), earlier) if withheld.was_probe => earlier,
@@ -496,7 +505,7 @@ impl Debts {
             // A refused probe is followed by one of another function, and then stations get a turn.
             let follows_up = was_probe && lead == Lead::Exception && !owed.has_followed_up;
             owed.has_followed_up = follows_up;
-            if was_probe && !follows_up {
+            if was_probe && !follows_up || owed.is_served {
                 return;
             }
         }

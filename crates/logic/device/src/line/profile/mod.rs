@@ -212,7 +212,7 @@ impl Profile {
     /// keep the next write, and run it late. So a read waits for that, if it is to be expected.
     pub(crate) fn timeout_of(&self, job: &Job) -> Duration {
         let Controller { timeout, gateway, max_in_flight, .. } = self.settings;
-        let wait = match self.health.dead_unit_time {
+        let wait = match self.health.gateway_wait {
             Some(time) => time * 3 / 2,
             None if gateway && !self.units.has_timed_out => (3 * timeout).min(GATEWAY_WAIT_USUAL),
             None => return timeout,

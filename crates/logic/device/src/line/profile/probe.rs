@@ -46,6 +46,8 @@ pub(crate) struct Probe {
     withheld_polls: u8,
     /// No probe is sent before this, since it would be turned away or keep a better read waiting.
     pub(crate) next_at: Instant,
+    /// The only read that is owed follows a commander's loss, and so waits for a station's request.
+    pub(crate) is_put_off: bool,
     /// Whether the device has ever answered a probe.
     has_been_answered: bool,
     /// How many in a row it has passed over while at work. One may have met its start.
@@ -58,7 +60,7 @@ impl Probe {
     /// Holds writes until a read that is sent from now on is answered on their connection.
     pub(crate) fn demand(&mut self) {
         (self.owed, self.turn) = (self.owed.max(1), self.turn + 1);
-        self.is_precaution = false;
+        (self.is_precaution, self.is_put_off) = (false, false);
     }
 
     /// Holds them for this many `reads`, since a write to `suspect` may lie unread in the device.
@@ -142,7 +144,7 @@ impl Probe {
 
     fn forget_if_done(&mut self) {
         if !self.is_demanded() {
-            self.is_precaution = false;
+            (self.is_precaution, self.is_put_off) = (false, false);
             (self.suspect, self.failures, self.proven, self.next_at) = Default::default();
             (self.withheld_polls, self.is_draining, self.is_evaded) = (0, false, false);
         }

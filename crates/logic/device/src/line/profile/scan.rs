@@ -3,11 +3,15 @@
 //! It answers at the end of a scan, however early in it the request came. So a poll that leaves late
 //! in the scan is answered as soon, and a write that comes meanwhile finds the connection free.
 //! A device that takes its time from the request instead shows that by its answer to such a poll.
+//!
+//! A late poll's time includes its own wait. So only one that left early can show a scan to be longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use qgate_types::{Instant, Timing};
+use qgate_types::{Instant, PATIENCE, Timing};
+
+use crate::line::timing::{ACK_POLL, part};
 
 /// How many scans are remembered, and how many it takes to judge the next.
 const SCANS_MAX: usize = 32;
@@ -16,11 +20,15 @@ const SCANS_MIN: usize = 2;
 const MISSES_MAX: u32 = 5;
 /// Late polls can't tell one scan from two of half its length, so one in this many leaves at once.
 const UNCHECKED_MAX: u32 = 256;
+/// No poll waits for longer, so that a scan which isn't there costs no station its timeout.
+const WAIT_MAX: Duration = part(PATIENCE, 2);
 
 #[derive(Default)]
 pub(crate) struct Scan {
     /// The latest times between two answers, newest first.
     lengths: VecDeque<Duration>,
+    /// The last two of those whose polls left early.
+    checked: [Duration; 2],
     answered_at: Instant,
     /// From when a poll may leave, and by when this scan may be over.
     window: Option<(Instant, Instant)>,
@@ -46,6 +54,11 @@ impl Scan {
         match self.window.take().filter(|&(from, to)| !is_write && (from..to).contains(&sent_at)) {
             Some((_, to)) if took < early(to.since(began_at)) => {
                 self.misses = 0;
+                // The device may have become slower, or so quick that it answers at once.
+                if length > self.checked[0].max(self.checked[1]) * 5 / 4 || took < ACK_POLL / 2 {
+                    self.unchecked = UNCHECKED_MAX;
+                    return took;
+                }
                 self.remember(length);
                 return length;
             }
@@ -60,6 +73,9 @@ impl Scan {
             // After a longer pause, a scan may have passed without a request.
             None if sent_at >= began_at && took > length / 2 => {
                 self.unchecked = 0;
+                if !is_write {
+                    self.checked = [length, self.checked[0]];
+                }
                 // A write may take longer than a scan, since the device may have to store it.
                 if !is_write || self.lengths.iter().min().is_some_and(|&it| length < it) {
                     self.remember(length);
@@ -80,7 +96,9 @@ impl Scan {
         }
         // A longer wait than writes need would only risk missing the scan.
         let wait = (longest - bearable * 3 / 4).clamp(shortest * 3 / 4, early(shortest));
-        Some(self.window.insert((self.answered_at + wait, self.answered_at + shortest)).0)
+        let window = (self.answered_at + wait, self.answered_at + shortest);
+        self.window = (wait <= WAIT_MAX).then_some(window);
+        self.window.map(|it| it.0)
     }
 
     fn remember(&mut self, length: Duration) {

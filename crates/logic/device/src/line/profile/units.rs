@@ -1,17 +1,20 @@
 //! Keeps a dead unit behind a gateway, or a poll that is always ignored or ends the connection, from
 //! using up the time of the other requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qgate_types::Instant;
 use smallvec::SmallVec;
 
+use crate::ReadPdu;
+use crate::line::flight::Job;
 use crate::line::timing::TURNAROUND;
 
 /// For how long after a station's request the line's own reads may follow it to its unit.
 const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
+const ANSWERED_MAX: usize = 4096;
 /// A poll that has failed is forgotten once no station has asked it for so long.
 const IGNORED_FOR: Duration = Duration::from_secs(900);
 /// The end of the connection can cost a write, or stop a drive. That counts like a wait of this length.
@@ -21,11 +24,18 @@ const ENDING_COST: Duration = Duration::from_secs(8);
 ///
 /// A failure counts against a unit only if another has answered since its last, which shows that
 /// the gateway itself is well. So a controller with a single unit is never backed off from.
+///
+/// A live unit may say nothing to a read of registers that it lacks. So once it has answered a poll, only
+/// a poll that it has answered can count against it. Any other failure is that poll's own.
 #[derive(Default)]
 pub(crate) struct Units {
     failing: BTreeMap<u8, Failing>,
     /// The polls that have not been answered since they timed out or ended a connection, oldest first.
     ignored: Vec<Ignored>,
+    /// The polls that each unit of a gateway is known to answer.
+    answered: BTreeMap<u8, BTreeSet<ReadPdu>>,
+    /// By bit, the units that have answered anything.
+    heard: [u128; 2],
     answers: u64,
     /// When each unit was last sent a station's request, and whether any was a write.
     asked: SmallVec<[(u8, Instant, bool); 1]>,
@@ -45,6 +55,8 @@ pub(crate) struct Units {
 struct Failing {
     answers_at_failure: u64,
     back_offs: u32,
+    /// The end of the present back-off, and of the last that applied to polls.
+    next_at: Instant,
     next_poll_at: Instant,
     /// Only a write that fails puts off other writes.
     next_write_at: Instant,
@@ -52,6 +64,10 @@ struct Failing {
     cost: Duration,
     has_writers: bool,
     retry: Option<Retry>,
+    /// The one poll that has failed, if nothing else speaks against the unit. Others still pass.
+    only: Option<ReadPdu>,
+    /// A poll that it is more likely to answer has been skipped, and has until then to make the next try.
+    reserved_until: Instant,
 }
 
 /// A poll that the line asks in its station's place. Just after a write, the next is furthest away.
@@ -67,6 +83,7 @@ struct Ignored {
     unit: u8,
     pdu: Vec<u8>,
     has_unit_answered: bool,
+    answers_at_failure: u64,
     has_ended_connection: bool,
     back_offs: u32,
     next_at: Instant,
@@ -99,15 +116,44 @@ impl Units {
         self.asked.iter().any(|&(its, asked_at, _)| its == unit && now >= asked_at + ESCORT)
     }
 
-    /// Whether a request for `unit` should be given back unsent.
-    pub(crate) fn backs_off(&self, unit: u8, is_write: bool, now: Instant) -> bool {
-        let next_at = |it: &Failing| if is_write { it.next_write_at } else { it.next_poll_at };
-        self.failing.get(&unit).is_some_and(|failing| now < next_at(failing))
+    /// Whether `job` should be given back unsent, since its unit is dead.
+    pub(crate) fn backs_off(&mut self, job: &Job, now: Instant) -> bool {
+        let (unit, pdu) = (job.unit(), job.pdu());
+        let is_promising =
+            self.is_answered(unit, pdu).unwrap_or_else(|| !self.has_failed(unit, pdu));
+        let Some(failing) = self.failing.get_mut(&unit) else { return false };
+        if job.is_write() {
+            return now < failing.next_write_at;
+        } else if failing.spares(pdu) {
+            return false;
+        }
+        if is_promising && now < failing.next_poll_at {
+            failing.reserved_until = failing.next_poll_at + pause(failing.cost, failing.back_offs);
+        }
+        now < failing.next_poll_at || !is_promising && now < failing.reserved_until
+    }
+
+    /// Whether `unit` has answered this poll, if it is known to have answered any.
+    fn is_answered(&self, unit: u8, pdu: &[u8]) -> Option<bool> {
+        self.answered.get(&unit).map(|it| it.contains(pdu))
+    }
+
+    fn has_failed(&self, unit: u8, pdu: &[u8]) -> bool {
+        self.ignored.iter().any(|it| it.unit == unit && it.pdu == pdu)
+    }
+
+    /// Whether the failure of this request would say nothing of its unit's polls.
+    fn is_own_failure(&self, unit: u8, pdu: &[u8]) -> bool {
+        self.is_answered(unit, pdu) == Some(false)
+            && self.failing.get(&unit).is_none_or(|it| it.next_poll_at == Instant::default())
     }
 
     /// Says whether a poll of a unit that is due for another try should leave that to the line.
     pub(crate) fn defer_try(&mut self, unit: u8, pdu: &[u8], now: Instant) -> bool {
-        let failing = self.failing.get_mut(&unit).filter(|it| it.back_offs > 0 && it.has_writers);
+        let is_due = |it: &&mut Failing| {
+            it.next_poll_at > Instant::default() && it.has_writers && !it.spares(pdu)
+        };
+        let failing = self.failing.get_mut(&unit).filter(is_due);
         let (Some(failing), Ok(pdu)) = (failing, pdu.try_into()) else { return false };
         let latest = now + 2 * failing.cost;
         failing.retry.get_or_insert(Retry { pdu, at: latest, latest });
@@ -139,7 +185,7 @@ impl Units {
         self.ignored.iter().any(|it| now < it.next_at && it.unit == unit && it.pdu == pdu)
     }
 
-    /// Notes that a poll has timed out, and says whether that starts or prolongs a back-off.
+    /// Notes that a poll has had no answer of its unit, and says whether that starts or prolongs a back-off.
     pub(crate) fn note_ignored(
         &mut self,
         unit: u8,
@@ -147,6 +193,7 @@ impl Units {
         now: Instant,
         waited: Duration,
     ) -> bool {
+        let is_own = self.is_own_failure(unit, pdu);
         let Some(known) = self.ignored.iter_mut().find(|it| it.unit == unit && it.pdu == pdu)
         else {
             self.ignored.drain(..(self.ignored.len() + 1).saturating_sub(IGNORED_MAX));
@@ -155,13 +202,16 @@ impl Units {
                 unit,
                 pdu,
                 has_unit_answered: false,
+                answers_at_failure: self.answers,
                 has_ended_connection: false,
                 back_offs: 0,
                 next_at,
             });
             return false;
         };
-        if std::mem::take(&mut known.has_unit_answered) {
+        let is_line_well =
+            std::mem::replace(&mut known.answers_at_failure, self.answers) < self.answers;
+        if std::mem::take(&mut known.has_unit_answered) || is_own && is_line_well {
             known.back_offs += 1;
             known.next_at = now + pause(waited, known.back_offs);
         }
@@ -194,16 +244,24 @@ impl Units {
         self.ignored.retain(|it| now < it.next_at + IGNORED_FOR);
     }
 
-    pub(crate) fn note_answer(&mut self, unit: u8) {
-        (self.answers, self.last_heard) = (self.answers + 1, Some(unit));
+    pub(crate) fn note_answer(&mut self, job: &Job) {
+        (self.answers, self.last_heard) = (self.answers + 1, Some(job.unit()));
+        self.heard[usize::from(job.unit() / 128)] |= 1 << (job.unit() % 128);
+        if self.asked.len() > 1 && matches!(job, Job::Poll(_)) {
+            let answered = self.answered.entry(job.unit()).or_default();
+            if !answered.contains(job.pdu()) && answered.len() < ANSWERED_MAX / self.asked.len() {
+                answered.insert(job.pdu().into());
+            }
+        }
     }
 
     /// Ends the suspicion of a unit that has answered `request`, and of that request.
     pub(crate) fn clear(&mut self, unit: u8, request: &[u8]) {
-        self.ignored.retain_mut(|it| {
-            it.has_unit_answered |= it.unit == unit;
-            it.unit != unit || it.pdu != request
-        });
+        self.ignored.retain(|it| it.unit != unit || it.pdu != request);
+        for it in self.ignored.iter_mut().filter(|it| it.unit == unit) {
+            it.has_unit_answered = true;
+            self.answered.entry(unit).and_modify(|answered| _ = answered.remove(&it.pdu[..]));
+        }
         self.witness = None;
         self.failing.remove(&unit);
     }
@@ -219,37 +277,65 @@ impl Units {
     ) {
         self.answers +=
             u64::from(std::mem::replace(&mut self.expired_writes, expired_writes) < expired_writes);
-        self.note_failure(unit, false, now, waited);
+        self.count_failure(unit, None, now, waited).put_polls_off(now);
     }
 
-    /// Has the next failure of `unit` count, although no other unit has answered since its last.
+    /// Has the next failure of `unit` count, although no other unit has answered since its last. One
+    /// that has ever answered may only have lost a frame.
     pub(crate) fn blame(&mut self, unit: u8) {
-        let first = Failing { answers_at_failure: self.answers, ..Failing::default() };
-        self.failing.entry(unit).or_insert(first);
-        self.answers += 1;
+        if self.heard[usize::from(unit / 128)] & 1 << (unit % 128) == 0 {
+            let first = Failing { answers_at_failure: self.answers, ..Failing::default() };
+            self.failing.entry(unit).or_insert(first);
+            self.answers += 1;
+        }
     }
 
     /// Notes that a request held the line for `waited` in vain, and says whether that starts or
     /// prolongs a back-off.
-    pub(crate) fn note_failure(
+    pub(crate) fn note_failure(&mut self, job: &Job, now: Instant, waited: Duration) -> bool {
+        let (unit, pdu) = (job.unit(), job.pdu());
+        let is_own = self.is_own_failure(unit, pdu);
+        if is_own && !job.is_write() {
+            return false;
+        }
+        let only = (!job.is_write() && self.is_answered(unit, pdu).is_none()).then_some(pdu);
+        let failing = self.count_failure(unit, only, now, waited);
+        if job.is_write() {
+            failing.next_write_at = failing.next_at;
+        }
+        if !is_own {
+            failing.put_polls_off(now);
+        }
+        now < failing.next_at
+    }
+
+    fn count_failure(
         &mut self,
         unit: u8,
-        was_write: bool,
+        only: Option<&[u8]>,
         now: Instant,
         waited: Duration,
-    ) -> bool {
-        let first = Failing { answers_at_failure: self.answers, ..Failing::default() };
+    ) -> &mut Failing {
+        let (answers_at_failure, first) = (self.answers, only.map(ReadPdu::from));
+        let first = Failing { answers_at_failure, only: first, ..Failing::default() };
         let failing = self.failing.entry(unit).or_insert(first);
         (failing.cost, failing.has_writers, failing.retry) = (waited, false, None);
-        if failing.answers_at_failure < self.answers {
-            failing.answers_at_failure = self.answers;
+        failing.only.take_if(|it| only != Some(it));
+        if std::mem::replace(&mut failing.answers_at_failure, self.answers) < self.answers {
             failing.back_offs += 1;
-            failing.next_poll_at = now + pause(waited, failing.back_offs);
+            failing.next_at = now + pause(waited, failing.back_offs);
         }
-        if was_write {
-            failing.next_write_at = failing.next_poll_at;
-        }
-        now < failing.next_poll_at
+        failing
+    }
+}
+
+impl Failing {
+    fn spares(&self, poll: &[u8]) -> bool {
+        self.only.as_ref().is_some_and(|it| it[..] != *poll)
+    }
+
+    fn put_polls_off(&mut self, now: Instant) {
+        (self.next_poll_at, self.reserved_until) = (self.next_at, now);
     }
 }
 

@@ -63,6 +63,32 @@ fn a_hang_up_is_an_ordinary_close_and_leaves_the_shared_port_free() {
     }
 }
 
+/// Bug 4045.
+#[test]
+#[ignore = "needs root, ip and nft"]
+fn a_device_that_never_closes_its_half_gets_its_socket_back() {
+    let (node, controller) = Host::pair();
+    let (sender, _streams) = channel();
+    let device = controller.run(|| {
+        Device::at("10.0.0.2:502", move |peer| {
+            _ = sender.send(peer.stream.try_clone().unwrap());
+            let mut peer = peer;
+            while let Some(request) = peer.request() {
+                peer.answer_with(&request, &answer_to(&request.pdu));
+            }
+        })
+    });
+    node.run(|| {
+        let mut rig = Rig::new(device.address, |_| {});
+        assert_eq!(rig.write(1), Fate::Answered);
+        hang_up(&mut rig);
+        assert!((0..15).any(|_| {
+            rig.run_for(1_000 * MS);
+            controller.sh("ss -Htn state close-wait state established").is_empty()
+        }));
+    });
+}
+
 /// Bug 3162.
 #[test]
 #[ignore = "needs root, ip and nft"]

@@ -104,3 +104,45 @@ fn no_poll_waits_at_a_device_that_is_slow_only_over_writes() {
     let start = now();
     assert!(rig.read(1) == Fate::Answered && now() < start + 5 * MS);
 }
+
+/// Bug 4260.
+#[test]
+fn a_few_slow_answers_do_not_keep_later_polls_waiting() {
+    for (slow, usual) in [(100, 55), (50, 25), (120, 0), (50, 0)] {
+        let takes = |registers: u8| 23 * MS * u32::from(registers) / 10;
+        let device = Device::on_request(async move |peer: &mut Peer, request| {
+            sleep(takes(request.pdu[4] - 1)).await;
+            peer.answer_with(&request, &[3, 2, 0, 0]);
+        });
+        let mut rig = Rig::new(device.address, |it| {
+            (it.max_connections, it.timeout) = (Some(1), 1000 * MS);
+        });
+        let mut wait = |registers| {
+            let (poll, asked_at) = (rig.queue_poll(1, registers + 1), now());
+            assert_ne!(rig.fate(&poll), Fate::Silence);
+            now().since(asked_at).saturating_sub(takes(registers))
+        };
+        (0..4).for_each(|_| _ = wait(slow));
+        let waits = Vec::from_iter((0..200).map(|_| wait(usual)));
+        assert!(waits.iter().all(|&it| it < 130 * MS), "{slow}: {waits:?}");
+        assert!(waits.iter().filter(|&&it| it > 3 * MS).count() < 10, "{slow}: {waits:?}");
+    }
+}
+
+/// Bug 4263.
+#[test]
+fn a_short_scan_lets_no_poll_into_a_download() {
+    let mut rig = Rig::new(scanning(uneven(48 * MS, 25)).address, |it| it.timeout = 1000 * MS);
+    (rig.queue.has_writers, rig.device.config.max_in_flight) = (true, 1);
+    assert_eq!(rig.write(1), Fate::Answered);
+    for _ in 0..40 {
+        assert!((0..5).all(|_| rig.read(SCREENS[0]) == Fate::Answered));
+        let poll = rig.queue_poll(SCREENS[0], 1);
+        for _ in 0..11 {
+            let write = rig.queue_write(1, 45 * MS);
+            assert_eq!(rig.fate(&write), Fate::Answered);
+            rig.run_for(MS);
+        }
+        assert_eq!(rig.fate(&poll), Fate::Answered);
+    }
+}

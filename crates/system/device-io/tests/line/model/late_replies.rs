@@ -629,8 +629,36 @@ fn such_a_board_is_served_again_if_it_is_only_ever_asked_one_read() {
         // It misses more polls than a list of debts can hold.
         let fates = Vec::from_iter((0..2000).map(|_| ask_board(&mut rig, BOARD)));
         let answers = fates.iter().filter(|it| **it == Fate::Answered).count();
-        assert!(answers > 1850 && fates[1999] == Fate::Answered, "{protocol:?}: {answers}");
+        // Each of the 100 frames that it misses costs that poll and the next.
+        assert!(answers > 1750 && fates[1999] == Fate::Answered, "{protocol:?}: {answers}");
         assert!(!rig.report().diagnosis.unwrap_or_default().contains("go to nobody"));
+    }
+}
+
+/// Bug 4041.
+#[test]
+fn such_a_board_s_stall_gives_no_poll_an_older_reading() {
+    for protocol in FRAMINGS {
+        let heard = Rc::new(Cell::new(0_u8));
+        let count = heard.clone();
+        let bus = Bus::new(protocol, true, move |it| {
+            count.update(|count| count + u8::from(it.pdu == BOARD));
+            let time =
+                if count.get() == 40 && it.pdu == BOARD { TIMEOUT * 13 / 10 } else { 5 * MS };
+            (time, (it.pdu == BOARD && count.get() != 10).then(|| vec![1, 1, count.get()]))
+        });
+        let mut rig = bus.leader(|_| {});
+        rig.queue.has_predecessor = false;
+        let mut readings = Vec::new();
+        while heard.get() < 60 {
+            let before = heard.get();
+            match ask_board(&mut rig, BOARD) {
+                Fate::AnsweredWith(pdu) => readings.push((before, pdu[2])),
+                _ => rig.run_for(MS),
+            }
+        }
+        assert!(readings.iter().all(|(before, got)| got > before), "{readings:?}");
+        assert_eq!(readings.last(), Some(&(59, 60)));
     }
 }
 

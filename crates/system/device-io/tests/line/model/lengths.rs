@@ -237,3 +237,21 @@ fn a_device_that_reads_such_a_body_whole_keeps_its_connection() {
 fn so_it_does_if_the_probe_s_length_would_pass_for_function_6() {
     assert_eq!(connections_after(1, 2), 1, "a watchdog would trip");
 }
+
+/// Bug 4041.
+#[test]
+fn a_reply_that_is_broken_off_is_never_filled_with_the_next() {
+    for (missing, next_registers) in (1..=20).flat_map(|it| [(it, 1), (it, 10)]) {
+        let device = Device::on_request(async move |peer, request| {
+            let reply = peer.frame(&request, &answer_to(&request.pdu));
+            sleep(MS).await;
+            peer.send(&reply[..reply.len() - if request.unit == 2 { missing } else { 0 }]);
+        });
+        let mut rig = Rig::new(device.address, |it| it.max_in_flight = 4);
+        assert!((0..3).all(|_| rig.read(1) == Fate::Answered));
+        let polls = [(2, 10), (1, next_registers), (1, 10)].map(|it| rig.queue_poll(it.0, it.1));
+        for fate in polls.map(|it| rig.fate(&it)) {
+            assert!(matches!(fate, Fate::Answered | Fate::Silence), "{missing}: {fate:?}");
+        }
+    }
+}

@@ -165,19 +165,105 @@ fn a_dead_unit_is_tried_between_the_writes_and_is_found_when_it_is_back() {
     assert!((0..20).any(|_| round(&mut rig).0 == Fate::Answered));
 }
 
+/// A gateway that gives exception 11 for what `is_ignored`, after 300 ms.
+fn gateway(is_ignored: impl Fn(u8, &[u8]) -> bool + 'static) -> Device {
+    Device::on_request(async move |peer, request| {
+        if !is_ignored(request.unit, &request.pdu) {
+            return peer.answer(&request);
+        }
+        sleep(300 * MS).await;
+        peer.answer_with(&request, &[request.pdu[0] | 0x80, 11]);
+    })
+}
+
+/// Reads the register that begins this block.
+fn ask(rig: &mut Rig, unit: u8, block: u8) -> Fate {
+    let poll = Order { unit, pdu: vec![3, block, 0, 0, 1] };
+    rig.queue.forget();
+    rig.queue.waiting.push_back(Dispatch::Poll(poll.clone()));
+    rig.fate(&poll)
+}
+
+/// Bug 4043. The unit lacks all blocks from 100 on.
+#[test]
+fn polls_that_a_live_unit_ignores_cost_its_other_polls_nothing() {
+    for (lacking, sound_from) in [(1, 0), (1, 10), (3, 0), (3, 10)] {
+        let device = gateway(|_, pdu| pdu[1] >= 100);
+        let mut rig = Rig::new(device.address, |it| it.gateway = true);
+        assert_eq!(ask(&mut rig, 2, 1), Fate::Answered);
+        let mut is_served = lacking == 1 || sound_from == 0;
+        for round in 0..200 {
+            // A unit that has failed several polls and answered none may be dead, until its next try.
+            if round >= sound_from && round % 5 == 0 {
+                let is_answered = ask(&mut rig, 1, 1) == Fate::Answered;
+                assert!(is_answered || !is_served && round < 60, "{lacking}, round {round}");
+                is_served |= is_answered;
+            }
+            for block in 100..100 + lacking {
+                assert_eq!(ask(&mut rig, 1, block), Fate::AnsweredWith(vec![0x83, 11]));
+                assert_eq!(ask(&mut rig, 2, 1), Fate::Answered);
+            }
+            rig.run_for(300 * MS);
+        }
+        let tries = device.log.all().iter().filter(|it| it.pdu[1] == 100).count();
+        assert!(tries < 25, "{lacking}: the line was held {tries} times");
+    }
+}
+
+#[test]
+fn a_unit_that_stops_answering_its_usual_polls_is_skipped_until_it_is_back() {
+    let is_dead = Rc::new(Cell::new(false));
+    let dead = is_dead.clone();
+    let device = gateway(move |unit, pdu| unit == 1 && (dead.get() || pdu[1] == 100));
+    let mut rig = Rig::new(device.address, |it| it.gateway = true);
+    let mut round = || {
+        rig.run_for(300 * MS);
+        [100, 1, 2, 3].map(|it| (ask(&mut rig, 2, 1), ask(&mut rig, 1, it)).1 == Fate::Answered)
+    };
+    assert_eq!(round(), [false, true, true, true]);
+    is_dead.set(true);
+    let before = device.log.all().len();
+    assert!((0..100).all(|_| round() == [false; 4]));
+    assert!(device.log.all()[before..].iter().filter(|it| it.unit == 1).count() < 12);
+    is_dead.set(false);
+    assert!((0..40).any(|_| round() == [false, true, true, true]));
+}
+
+/// Bug 4261.
+#[test]
+fn one_lost_frame_shuts_no_live_unit_out_though_it_has_cost_a_write() {
+    for loses_write in [true, false] {
+        let loses = Rc::new(Cell::new(false));
+        let noise = loses.clone();
+        let mut rig = Rig::new(gateway(move |_, _| noise.take()).address, |it| it.gateway = true);
+        assert_eq!([rig.write(1), rig.write(2)], [Fate::Answered, Fate::Answered]);
+        loses.set(true);
+        let lost = if loses_write { rig.queue_write(1, AMPLE) } else { rig.queue_poll(1, 1) };
+        rig.run_for(10 * MS);
+        rig.queue_write(2, 45 * MS);
+        rig.run_for(50 * MS);
+        let quorum = Quorum { committed: u64::MAX, links: &[], timing: Timing::new(AMPLE) };
+        assert!(rig.device.pop_expired_write(Clock::at(now()), quorum).is_some());
+        assert_ne!(rig.fate(&lost), Fate::Answered);
+        assert_eq!([rig.read(1), rig.write(1)], [Fate::Answered, Fate::Answered]);
+    }
+}
+
+const UNROUTED: u8 = 9;
+
 /// It gives exception 11 for any unit but the first after twice the line's timeout, or nothing.
 fn patient_gateway(gives_exception: bool) -> Device {
     Device::on_request(async move |peer, request| {
         if request.unit == 1 {
             peer.answer(&request);
         } else if gives_exception {
-            sleep(2 * TIMEOUT + 20 * MS).await;
+            sleep(if request.unit == UNROUTED { MS } else { 2 * TIMEOUT + 20 * MS }).await;
             peer.answer_with(&request, &[request.pdu[0] | 0x80, 11]);
         }
     })
 }
 
-/// Bug 3160.
+/// Bugs 3160 and 4262.
 #[test]
 fn no_write_lies_in_a_gateway_that_waits_longer_for_a_dead_unit_than_the_line_would() {
     for (is_declared, delay) in [true, false].into_iter().flat_map(|it| [(it, 380), (it, 500)]) {
@@ -188,6 +274,7 @@ fn no_write_lies_in_a_gateway_that_waits_longer_for_a_dead_unit_than_the_line_wo
             rig.run_for(4 * TIMEOUT);
         }
         assert_eq!(rig.write(1), Fate::Answered);
+        assert_eq!(rig.read(UNROUTED), Fate::AnsweredWith(vec![0x83, 11]));
         let poll = rig.queue_poll(2, 1);
         rig.run_for(delay * MS);
         let write = rig.queue_write(1, 45 * MS);

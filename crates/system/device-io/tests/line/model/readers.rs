@@ -10,9 +10,10 @@ use qgate_cell::{Instant, WriteSource};
 use qgate_device::Demand;
 
 use super::Rig;
-use super::clock::{now, sleep, until};
+use super::clock::{now, sleep, spawn, until};
 use super::device::{Device, Peer};
 use super::network::Stream;
+use crate::requests::answer_to;
 use crate::rig::{AMPLE, Dispatch, Fate, MS, SCREENS, WATCHED};
 
 const SCAN: Duration = Duration::from_millis(60);
@@ -113,14 +114,14 @@ fn write_behind_a_poll(rig: &mut Rig) -> Fate {
 fn a_write_waits_for_no_screen_s_poll_and_a_successor_keeps_its_way_in() {
     for when_full in [WhenFull::Refuses, WhenFull::Ignores, WhenFull::Evicts] {
         for (slots, has_source_address) in [(2, true), (3, true), (3, false)] {
-            if (slots, when_full) == (2, WhenFull::Evicts) {
+            // A third connection that evicts, or gets no answer, ends the trials.
+            if slots == 2 && when_full != WhenFull::Refuses {
                 continue;
             }
             let plc = Plc::new(slots, when_full, false);
             let mut rig = plc.line(has_source_address);
             rig.queue.has_writers = true;
-            // One that turns the third connection away takes a second trial.
-            poll_until(&mut rig, now() + if slots == 2 { 45 * SCAN } else { 15 * SCAN });
+            poll_until(&mut rig, now() + 15 * SCAN);
             assert_eq!(write_behind_a_poll(&mut rig), Fate::Answered, "{when_full:?}, {slots}");
             assert_eq!((plc.connections(), rig.report().diagnosis), (2, None));
             assert!(plc.has_kept_first_connection(&mut rig));
@@ -131,7 +132,10 @@ fn a_write_waits_for_no_screen_s_poll_and_a_successor_keeps_its_way_in() {
 #[test]
 fn a_device_that_is_short_of_slots_keeps_one_connection_and_loses_no_request() {
     for when_full in [WhenFull::Refuses, WhenFull::Ignores] {
-        for (slots, has_source_address) in [(1, true), (1, false), (2, false)] {
+        for (slots, has_source_address) in [(1, true), (1, false), (2, false), (2, true)] {
+            if (slots, when_full, has_source_address) == (2, WhenFull::Refuses, true) {
+                continue;
+            }
             let plc = Plc::new(slots, when_full, false);
             let mut rig = plc.line(has_source_address);
             poll_until(&mut rig, now() + 4 * AMPLE);
@@ -171,6 +175,79 @@ fn a_device_that_evicts_loses_no_request_to_the_trial_and_gets_no_other() {
             assert_eq!(rig.report().connects, connects);
         }
     }
+}
+
+/// A screen polls at each of several paces, and gets each answer within its usual timeout. The device
+/// is then left in peace, even by a successor.
+fn assert_trial_is_harmless(make: impl Fn() -> Device) {
+    for pause in [0, 20, 100, 300] {
+        let device = make();
+        let mut rig = Rig::new(device.address, |it| it.timeout = 1000 * MS);
+        let poll = |rig: &mut Rig| {
+            for _ in 0..30 {
+                let asked_at = now();
+                assert_eq!(rig.read(WATCHED), Fate::Answered, "{pause} ms");
+                assert!(now() < asked_at + 750 * MS, "it took {:?}", now().since(asked_at));
+                rig.run_for(pause * MS);
+            }
+        };
+        poll(&mut rig);
+        rig.assert_advice("max_connections = 1");
+        assert!((3..=4).contains(&rig.report().connects), "{:?}", rig.report());
+        let vetting = rig.device.final_vetting().expect("it has failed");
+        drop(rig);
+        let mut successor = Rig::new(device.address, |it| it.timeout = 1000 * MS);
+        successor.device.take_vetting(vetting);
+        poll(&mut successor);
+        assert_eq!(successor.report().connects, 1);
+    }
+}
+
+/// Bug 4040. It has one serial line, and sends each reply under the id of the newest request.
+#[test]
+fn a_converter_that_mixes_its_connections_up_gives_no_poll_another_s_answer() {
+    for (tells_all, accept_time) in [(true, 0), (true, 10), (true, 70), (false, 0), (false, 10)] {
+        assert_trial_is_harmless(|| {
+            let clients = Rc::new(RefCell::new(Vec::<Stream>::new()));
+            let line = Rc::new(RefCell::new(VecDeque::<(Vec<u8>, Stream)>::new()));
+            let (hearers, replies) = (Rc::clone(&clients), Rc::clone(&line));
+            spawn(async move {
+                loop {
+                    until(|| !replies.borrow().is_empty()).await;
+                    sleep(45 * MS).await;
+                    let (newest, asker) = replies.borrow().back().cloned().unwrap();
+                    let (mut reply, _) = replies.borrow_mut().pop_front().unwrap();
+                    reply[..2].copy_from_slice(&newest[..2]);
+                    let hearers = if tells_all { hearers.borrow().clone() } else { vec![asker] };
+                    hearers.iter().filter(|it| it.is_open()).for_each(|it| it.write(&reply));
+                }
+            });
+            Device::on_connection(async move |mut peer| {
+                sleep(accept_time * MS).await;
+                clients.borrow_mut().push(peer.stream.clone());
+                while let Some(request) = peer.request().await {
+                    let reply = peer.frame(&request, &answer_to(&request.pdu));
+                    line.borrow_mut().push_back((reply, peer.stream.clone()));
+                }
+            })
+        });
+    }
+}
+
+#[test]
+fn a_device_that_serves_only_its_newest_connection_leaves_no_poll_unanswered() {
+    assert_trial_is_harmless(|| {
+        let newest = Cell::new(0);
+        Device::on_connection(async move |mut peer| {
+            newest.set(peer.number);
+            while let Some(request) = peer.request().await {
+                sleep(SCAN).await;
+                if newest.get() == peer.number {
+                    peer.answer(&request);
+                }
+            }
+        })
+    });
 }
 
 #[test]

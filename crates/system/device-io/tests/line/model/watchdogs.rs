@@ -170,6 +170,19 @@ fn the_line_hangs_up_for_a_visitor_only_if_a_write_could_wait_for_the_next_conne
     }
 }
 
+/// Bug 4042.
+#[test]
+fn no_probe_follows_a_hang_up_until_a_station_asks() {
+    let device = Device::on_connection(Peer::behave);
+    let mut rig = Rig::new(device.address, |it| it.max_connections = Some(1));
+    assert_eq!(rig.write(1), Fate::Answered);
+    let heard = device.log.all().len();
+    (0..2).for_each(|_| hang_up(&mut rig, AMPLE));
+    assert_eq!(device.log.all().len(), heard, "it has fed the watchdog");
+    let write = rig.queue_write(1, 45 * MS);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
 #[test]
 fn a_drive_that_must_settle_sees_the_loss_of_a_station_that_had_stayed() {
     let mut rig = Rig::new(Device::on_connection(Peer::behave).address, |it| it.settle = 500 * MS);

@@ -152,11 +152,13 @@ impl Controllers {
         })
     }
 
-    /// Whether a successor might hold a controller for so long that answers would be kept back.
+    /// Whether a successor might hold a controller for so long that answers would be kept back, or
+    /// would put a drive's stop off.
     pub(crate) fn have_long_write(&self, now: Instant) -> bool {
         self.slots.iter().filter(|it| !it.reach.is_down()).any(|it| {
             it.lag.was_long() && (it.is_sending() || it.queue.has_writes())
                 || it.is_busy_since(now - DELAY_MAX / 2)
+                || it.misses_commander(now)
         })
     }
 
