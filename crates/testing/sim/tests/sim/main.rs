@@ -39,6 +39,7 @@ mod stations;
 mod takeovers;
 mod unread;
 mod upgrades;
+mod watchdogs;
 
 use std::collections::HashSet;
 use std::time::Duration;
