@@ -32,6 +32,18 @@ impl Entrance {
 }
 
 impl Cell {
+    /// What the chain calls a controller's connection, which is its device's address. Controllers that
+    /// share one have a connection each, so all but the first are told apart by their stations' port.
+    pub fn device_of(&self, controller: &Controller) -> String {
+        let address = controller.address.canonical();
+        let comes_first =
+            |it: &Controller| it.port < controller.port && it.address.canonical() == address;
+        match self.controllers.iter().any(comes_first) {
+            true => format!("{address}/{}", controller.port),
+            false => address.to_string(),
+        }
+    }
+
     /// Those of all its controllers.
     pub fn meanings(&self) -> impl Iterator<Item = (Option<IpAddr>, u16, Address)> {
         self.controllers.iter().flat_map(Controller::meanings)

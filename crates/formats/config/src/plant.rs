@@ -428,8 +428,8 @@ pub struct Controller {
     pub pass: Vec<Pass>,
     /// What the device itself may connect to, in a retrofit.
     pub may_reach: Vec<Reach>,
-    /// The most that `pass` and `may_reach` carry together. Keep it under half the speed of the
-    /// device's cable.
+    /// The most that `pass` and `may_reach` carry together, with their packets' headers. Keep it
+    /// under half the speed of the device's cable.
     pub pass_mbit_s: std::num::NonZeroU16,
 }
 

@@ -52,6 +52,9 @@ pub struct CellStatus {
     /// Whether it does so because both of its links are slow, and theirs isn't.
     #[serde(default)]
     pub is_distant: bool,
+    /// The peers to which its round trips take too long for a commit.
+    #[serde(default)]
+    pub slow_links: Vec<String>,
     /// The controllers that this node failed to reach in the last minute.
     pub unreached: Vec<String>,
     /// The last revision of the plant that this node knows the chain to have.

@@ -34,7 +34,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "NAME")]
     hall: Option<String>,
     /// Exit with 0 only if every cell of this node would go on taking writes without it, at its
-    /// present load. Otherwise say why not, and exit with 1
+    /// present load. Otherwise say why not, and exit with 1. A yes holds for a minute, in which its
+    /// peers get a no
     #[arg(long, value_name = "NODE", conflicts_with_all = ["json", "all", "hall"])]
     can_stop: Option<String>,
 }

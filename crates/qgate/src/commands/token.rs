@@ -57,8 +57,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             let (plant, all) = with_all_tokens(&plant)?;
             println!("{}", keys::make_token((&plant, &all), &name, role, hall, expires)?);
             let variable = TokenSecret::VARIABLE;
+            let until = expires.map(|end| format!(", until {end}")).unwrap_or_default();
             eprintln!(
-                "Give this token to {name}, for {variable}. It works once you have run `qgate apply`."
+                "Give this token to {name}, for {variable}. It works once you have run `qgate apply`{until}."
             );
         }
         Action::Revoke { plant, name } => {
@@ -88,7 +89,7 @@ fn list(tokens: &Tokens) {
             None => "valid".into(),
         };
         [
-            token.name.clone(),
+            super::revisions::printable(&token.name),
             token.role.to_string(),
             token.hall.clone().unwrap_or("*".into()),
             state,
@@ -101,10 +102,27 @@ fn list(tokens: &Tokens) {
     for [name, role, hall, state] in rows {
         println!("{name:names$}  {role:8}  {hall:halls$}  {state}");
     }
+    eprintln!("The shared tokens work too, until `qgate key replace-admin` and `replace-read`.");
 }
 
 fn expiry(text: &str) -> Result<Timestamp, String> {
     let after = |span: Span| Zoned::now().checked_add(span)?.timestamp().round(Unit::Second);
-    let time = text.parse().and_then(after).ok().or_else(|| Some(text.parse::<Time>().ok()?.0));
+    // A span can be written like a time of day.
+    let span = text.parse().ok().filter(|_| !text.contains(':'));
+    let time = span.map_or_else(|| Some(text.parse::<Time>().ok()?.0), |it| after(it).ok());
     time.ok_or("write it like 90d, 8h, 2027-06-30 or 2027-06-30T18:00:00Z".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_of_day_with_seconds_is_no_span() {
+        let today = |text: &str| text.parse::<Time>().unwrap().0;
+        // Midnight may pass meanwhile.
+        let (before, parsed) = (today("18:00"), expiry("18:00:00").unwrap());
+        assert!([before, today("18:00")].contains(&parsed));
+        assert!(expiry("100:00:00").is_err() && expiry("100h").is_ok());
+    }
 }

@@ -97,7 +97,12 @@ impl Office {
             Revision::sign(id, (&earlier, &[]), files.unwrap().files(), ("admin", &key), "test");
         let revision = signed.unwrap();
         fs::write(plant.keys.join("revision"), revision.packed()).unwrap();
-        let offer = Offer { revision: revision.into(), steps: Vec::new(), intent: Intent::Run };
+        let offer = Offer {
+            revision: revision.into(),
+            steps: Vec::new(),
+            intent: Intent::Run,
+            is_witnessed: false,
+        };
         let names = Vec::from_iter(nodes.iter().map(|&node| &*plant.nodes[node].name));
         Client::signer(plant).unwrap().offer(&names, &offer, |_, answer| _ = answer.unwrap());
     }

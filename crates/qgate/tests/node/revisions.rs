@@ -107,6 +107,9 @@ fn a_bad_revision_is_refused_with_its_cause() {
     let (admin, stranger) = (("admin", &valid), [7; 32].into());
     let outside =
         format!("tags = '/etc/hostname'\n{}", Plant { tags: None, ..plant.clone() }.to_toml());
+    let lost = [qgate_config::revision::RevisionId { number: u64::MAX - 1, hash: [1; 32] }];
+    let last =
+        Revision::sign(id, (std::slice::from_ref(&second), &lost), files.clone(), admin, "x");
     let cases = [
         (first.clone(), "is older than 2-"),
         (sign(id, &first, files.clone(), admin), "without regard to 2-"),
@@ -118,6 +121,7 @@ fn a_bad_revision_is_refused_with_its_cause() {
         (sign(id, &second, with("plant.toml", &outside), admin), "damaged"),
         (sign(id, &second, with("keys/tokens", ""), admin), "without a lasting administrator"),
         (sign(id, &second, first.files().clone(), admin), "would bring back a token"),
+        (last.unwrap(), "its number or its parent doesn't fit"),
     ];
     let client = Client::signer(&plant).unwrap();
     for (revision, cause) in cases {
@@ -125,6 +129,7 @@ fn a_bad_revision_is_refused_with_its_cause() {
             revision: Arc::new(revision),
             steps: Vec::new(),
             intent: qgate_admin::Intent::Run,
+            is_witnessed: false,
         };
         let mut answers = String::new();
         client.offer(&[&office.name(0)], &offer, |_, it| answers += &it.unwrap_err().to_string());

@@ -302,6 +302,10 @@ impl Backend for AdminBackend {
         Ok(Shelf::of(self.surroundings.store.dir()))
     }
 
+    fn time(&self) -> jiff::Timestamp {
+        crate::clock::timestamp()
+    }
+
     fn newest_revision(&self) -> Option<Arc<Revision>> {
         let setup = self.surroundings.setup.current();
         setup.heeded.clone().or_else(|| setup.revision.clone())

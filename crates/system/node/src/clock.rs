@@ -39,6 +39,11 @@ pub(crate) fn now() -> Now {
     }
 }
 
+/// The time of day, as tokens have it.
+pub(crate) fn timestamp() -> jiff::Timestamp {
+    jiff::Timestamp::from_microsecond(now().wall.0).unwrap_or(jiff::Timestamp::MAX)
+}
+
 /// Like [`now`], but on `CLOCK_MONOTONIC`, which is slewed along with the wall clock. Only a step
 /// moves those two apart.
 pub(crate) fn slewed_now() -> Now {

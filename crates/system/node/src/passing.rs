@@ -25,7 +25,8 @@ impl Passing {
         let send = Arc::new(move |errand: Errand| {
             runners.of(errand.cell()).with_engine(|engine, now| errand.run(engine, now));
         });
-        let passer = Passer::new(qgate_pass::Surroundings { addresses, fence, send });
+        let time = || crate::clock::now().wall;
+        let passer = Passer::new(qgate_pass::Surroundings { addresses, fence, time, send });
         Self {
             passer,
             loops: loops.clone(),

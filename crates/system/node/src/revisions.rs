@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use qgate_cell::{CellId, CellRevision, DeviceId, Meaning, Now, RevisionRef, Rulebook, Verdict};
 use qgate_chain::{Hash, WallTime, Write};
-use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId, Shelf};
+use qgate_config::revision::{Backing, Heading, Revision, RevisionError, RevisionId, Shelf};
 use qgate_config::{
     Attempt, CellRules, Controller, Interlocks, Pedigrees, Plant, PlantId, Refusal, Rules,
 };
@@ -78,7 +78,8 @@ pub(crate) fn in_key_folder(
     match runs {
         Some(runs) => {
             let steps = Shelf::of(&given.keys).steps_to(&brought)?;
-            brought.check_line(runs.plant_id(), Some(runs.id()), &runs.tokens(), &steps)?;
+            let backing = Backing::NoneAt(crate::clock::timestamp());
+            brought.check_line(runs.plant_id(), Some(runs), &runs.tokens(), &steps, backing)?;
         }
         None if brought.plant_id() != PlantId::load(given)? => Err(RevisionError::Foreign)?,
         // Until it has a revision, a node trusts its key folder in everything.

@@ -168,10 +168,10 @@ impl Setup {
             Some(_) => StationTrust::load_signed(&plant)?,
             None => StationTrust::load(&plant)?,
         };
-        // From one revision to the next, `qgate apply` has checked this.
-        let unsigned = running.filter(|it| it.revision.is_none());
-        if let Some((new, old)) =
-            trust.as_ref().zip(unsigned.and_then(|it| it.station_tls.as_ref()))
+        // One that the node heeds may be later than this, and `successor` then adds its revocations.
+        let is_covered = |heeded: &Arc<Revision>| revision.iter().any(|it| it.covers(&heeded.id()));
+        let earlier = running.filter(|it| it.heeded.iter().all(is_covered));
+        if let Some((new, old)) = trust.as_ref().zip(earlier.and_then(|it| it.station_tls.as_ref()))
         {
             new.check_follows(&old.trust)?;
         }

@@ -15,8 +15,12 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 /// What is kept while it waits for its record. More is lost, as on any network.
 const WAITING_MAX: usize = 64;
 const WAITING_BYTES_MAX: usize = 64 << 10;
+/// What one fragment holds on Ethernet, under the headers of IPv6 and UDP.
+const FRAGMENT_BYTES: usize = 1440;
 
 pub(crate) struct Datagrams {
+    /// How many it has sent on, in both directions. The count wraps.
+    pub(crate) packets: u32,
     caller: SocketAddr,
     waiting: VecDeque<Vec<u8>>,
     used_at: Instant,
@@ -24,7 +28,7 @@ pub(crate) struct Datagrams {
 
 impl Datagrams {
     pub(crate) fn new(now: Instant, caller: SocketAddr) -> Self {
-        Self { caller, waiting: VecDeque::new(), used_at: now }
+        Self { packets: 0, caller, waiting: VecDeque::new(), used_at: now }
     }
 
     /// Takes one of the caller's, which all come by the door's socket.
@@ -44,10 +48,12 @@ impl Datagrams {
         moved: &mut Moved,
     ) -> Progress {
         if let Some(datagram) = self.waiting.pop_front() {
+            self.count(datagram.len());
             moved[CALLER] += called.send(&datagram).unwrap_or(0) as u64;
         }
         match called.read(buffer).map_err(|error| error.kind()) {
             Ok(len) => {
+                self.count(len);
                 moved[CALLED] +=
                     door.send_to(&buffer[..len], &self.caller.into()).unwrap_or(0) as u64;
                 self.used_at = now;
@@ -58,5 +64,9 @@ impl Datagrams {
             Err(ErrorKind::WouldBlock) => Progress::Silent,
             Err(_) => Progress::EndedBy(CALLED),
         }
+    }
+
+    fn count(&mut self, len: usize) {
+        self.packets = self.packets.wrapping_add(1 + (len / FRAGMENT_BYTES) as u32);
     }
 }

@@ -1,6 +1,7 @@
 //! One visit to a cell's engine, on its event loop.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use qgate_cell::{CellId, Engine, Journal, Now};
 use qgate_chain::{
@@ -16,6 +17,8 @@ pub struct Errand {
     pub(crate) lease_ms: u32,
     /// The hash of the revision that has judged the connections.
     pub(crate) revision: Option<Hash>,
+    /// The devices whose addresses it asks for.
+    pub(crate) named: Arc<[String]>,
     pub(crate) reply_to: Mailbox,
 }
 
@@ -56,6 +59,8 @@ pub(crate) struct Report {
     pub(crate) passages: Vec<Passage>,
     /// Whether the chain runs the errand's revision.
     pub(crate) has_revision: bool,
+    /// Where the committed records have each named device.
+    pub(crate) places: Vec<(String, Option<IpAddr>)>,
 }
 
 impl Errand {
@@ -75,6 +80,8 @@ impl Errand {
         let chain = engine.applied(cell)?;
         let (committed, passages) = (chain.origins().to_vec(), chain.passages().to_vec());
         let has_revision = chain.revision().map(|it| it.hash) == self.revision;
+        let place = |it: &String| (it.clone(), chain.destination(it).map(|it| it.address));
+        let places = self.named.iter().map(place).collect();
         // Without a quorum, records of connections that never came about would pile up.
         let may_lease =
             !self.entries.is_empty() && has_revision && engine.cell_status(cell)?.writable;
@@ -88,6 +95,7 @@ impl Errand {
             committed,
             passages,
             has_revision,
+            places,
         })
     }
 }

@@ -1,11 +1,11 @@
 //! One passed connection. Nothing reaches its far end before its first lease, not even a handshake.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use qgate_address::Way;
-use qgate_cell::Instant;
+use qgate_cell::{Instant, Now};
 use qgate_chain::CloseCause;
 use qgate_fence::{Cover, Mark, Route};
 use socket2::Socket;
@@ -16,6 +16,10 @@ use crate::errand::{Ending, Opening};
 use crate::plan::{Device, DoorId, Plan};
 use crate::remains::Remains;
 use crate::stream::Stream;
+
+/// The most that a packet takes on a cable beyond its payload: Ethernet's preamble, header, tag,
+/// checksum and gap, and the headers of IPv6 and of TCP with timestamps.
+const PACKET_OVERHEAD_BYTES: u64 = 42 + 40 + 32;
 
 /// Never used twice.
 pub(crate) type FlowId = usize;
@@ -42,6 +46,8 @@ pub(crate) struct Flow {
     far: Option<Socket>,
     payload: Payload,
     moved: Moved,
+    /// The bytes and the packets that [`Self::take_wire_bytes`] has given. The kernel's count wraps.
+    charged: (u64, u32),
     /// The end of its lease, or of its wait for the first.
     expires: Instant,
 }
@@ -59,6 +65,7 @@ pub(crate) struct Call {
 
 /// The way to the controller.
 pub(crate) struct Path {
+    pub(crate) address: IpAddr,
     cover: Cover,
     route: Route,
     interface: Option<std::num::NonZeroU32>,
@@ -72,10 +79,9 @@ enum Payload {
 impl Path {
     /// There is none while the fence is down, or while the gate could be taken for the device.
     pub(crate) fn to(
-        device: &Device,
+        address: IpAddr,
         Surroundings { addresses, fence, .. }: &Surroundings,
     ) -> Option<Self> {
-        let address = qgate_names::known(&device.address).ok()?.ip();
         let cover = fence.cover(address);
         let route = cover.route();
         let interface = match (addresses.ways().to(address), &route) {
@@ -84,7 +90,7 @@ impl Path {
             (Way::Only(interface), _) | (_, &Route::Fenced(interface)) => Some(interface),
             (Way::Any, _) => None,
         };
-        Some(Self { cover, route, interface })
+        Some(Self { address, cover, route, interface })
     }
 }
 
@@ -117,7 +123,7 @@ impl Flow {
             true => Payload::Stream(Stream::default()),
             false => Payload::Datagrams(Datagrams::new(now, call.caller)),
         };
-        Self { call, near, far: None, payload, moved: [0; 2], expires }
+        Self { call, near, far: None, payload, moved: [0; 2], charged: (0, 0), expires }
     }
 
     pub(crate) fn has_begun(&self) -> bool {
@@ -158,16 +164,28 @@ impl Flow {
         Ok(())
     }
 
-    pub(crate) fn bytes_moved(&self) -> u64 {
-        self.moved.iter().sum()
+    /// What it has put on the controller's cable since the last call.
+    pub(crate) fn take_wire_bytes(&mut self) -> u64 {
+        let Some(far) = &self.far else { return 0 };
+        let packets = match &self.payload {
+            Payload::Stream(_) => {
+                let info =
+                    qgate_device_io::tcp_info([&*self.near, far][self.call.controllers_side()]);
+                info.tcpi_segs_in.wrapping_add(info.tcpi_segs_out)
+            }
+            Payload::Datagrams(datagrams) => datagrams.packets,
+        };
+        let bytes = self.moved.iter().sum();
+        let before = std::mem::replace(&mut self.charged, (bytes, packets));
+        bytes - before.0 + u64::from(packets.wrapping_sub(before.1)) * PACKET_OVERHEAD_BYTES
     }
 
     /// Says why it may not go on, if it may not.
-    pub(crate) fn check(&self, now: Instant) -> Result<(), CloseCause> {
+    pub(crate) fn check(&self, now: Now) -> Result<(), CloseCause> {
         let Call { until_us, path, .. } = &self.call;
-        if crate::unix_time_us() >= *until_us {
+        if now.wall.0 >= *until_us {
             return Err(CloseCause::Denied);
-        } else if now >= self.expires {
+        } else if now.instant >= self.expires {
             return Err(CloseCause::NoQuorum);
         } else if !path.cover.is(&path.route) {
             return Err(CloseCause::Stopped);
@@ -176,7 +194,7 @@ impl Flow {
     }
 
     /// Moves some bytes, and says whether more are waiting, or why it's over.
-    pub(crate) fn advance(&mut self, now: Instant, buffer: &mut [u8]) -> Result<bool, CloseCause> {
+    pub(crate) fn advance(&mut self, now: Now, buffer: &mut [u8]) -> Result<bool, CloseCause> {
         self.check(now)?;
         let Call { door, path, .. } = &self.call;
         let Some(far) = &self.far else { return Ok(false) };
@@ -187,7 +205,7 @@ impl Flow {
                 if door.is_outbound && matches!(path.route, Route::Fenced(_)) {
                     self.near.set_mark(mark(self.expires)).or(Err(CloseCause::Stopped))?;
                 }
-                datagrams.advance(now, [&self.near, far], buffer, &mut self.moved)
+                datagrams.advance(now.instant, [&self.near, far], buffer, &mut self.moved)
             }
         };
         match progress {

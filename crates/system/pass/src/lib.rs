@@ -6,6 +6,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `plan` | The *doors* at which connections arrive, and who may use each |
+//! | `places` | Where the controllers are, and which ports may take Modbus |
 //! | `limits` | How many may be open, and how fast they may come |
 //! | `pace` | How fast a controller's bytes may pass |
 //! | `ledger` | Which records a cell's chain is owed, and the leases that they give |
@@ -20,6 +21,7 @@ mod flow;
 mod ledger;
 mod limits;
 mod pace;
+mod places;
 mod plan;
 mod remains;
 mod service;
@@ -32,14 +34,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qgate_address::Addresses;
-use qgate_chain::Hash;
+use qgate_chain::{Hash, WallTime};
 use qgate_config::Plant;
 use qgate_fence::Fence;
 use qgate_priority::channel::channel;
 use socket2::Socket;
 
 pub use self::errand::Errand;
-use self::plan::{DoorId, Plan};
+use self::plan::{Door, DoorId, Plan};
 use self::service::{Mailbox, Message};
 
 /// How long a node that is stopping waits until its engines have the last records.
@@ -59,6 +61,8 @@ pub struct Surroundings {
     pub addresses: Addresses,
     /// Stops the bytes that a kernel still has when their lease ends.
     pub fence: Fence,
+    /// The time that the node's cells go by.
+    pub time: fn() -> WallTime,
     /// Has the event loop of an errand's cell run it. This must not block.
     pub send: Arc<dyn Fn(Errand) + Send + Sync>,
 }
@@ -92,11 +96,12 @@ impl Passer {
     /// Checks that it could open the ports that `plant` gives `node`.
     pub fn check(&self, plant: &Plant, node: &str) -> Result<(), ListenError> {
         let doors = plan::doors(plant, node);
-        let mut new = doors.iter().filter(|(id, _)| !self.sockets.contains_key(id));
-        new.try_for_each(|(id, door)| {
-            let (address, purpose) = (id.address(), door.purpose(*id));
-            id.listen().map(drop).map_err(|cause| ListenError { address, purpose, cause })
-        })
+        doors.iter().filter(|(id, _)| !self.sockets.contains_key(id)).try_for_each(check_door)
+    }
+
+    /// The same for a node that has none open.
+    pub fn check_all(plant: &Plant, node: &str) -> Result<(), ListenError> {
+        plan::doors(plant, node).iter().try_for_each(check_door)
     }
 
     /// Passes exactly what `plant` allows, and closes all else. It is the `revision` with this hash.
@@ -115,8 +120,9 @@ impl Passer {
             self.service = started.inspect_err(report).ok();
         }
         if let Some(service) = &self.service {
+            let named = if doors.is_empty() { BTreeMap::new() } else { plan::named(plant, node) };
             let (plant, sockets) = (plant.clone(), self.sockets.clone());
-            service.send(Message::Plan(Plan { plant, revision, doors, sockets }));
+            service.send(Message::Plan(Plan { plant, revision, doors, sockets, named }));
         }
     }
 
@@ -130,11 +136,18 @@ impl Passer {
     }
 }
 
+fn check_door((id, door): (&DoorId, &Door)) -> Result<(), ListenError> {
+    let (address, purpose) = (id.address(), door.purpose(*id));
+    id.listen().map(drop).map_err(|cause| ListenError { address, purpose, cause })
+}
+
+impl Surroundings {
+    fn now(&self) -> qgate_cell::Now {
+        qgate_cell::Now { instant: now(), wall: (self.time)() }
+    }
+}
+
 /// The time on the fence's clock, which no time daemon can bend.
 fn now() -> qgate_cell::Instant {
     qgate_cell::Instant(qgate_fence::now_ns())
-}
-
-fn unix_time_us() -> i64 {
-    std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as i64)
 }

@@ -10,6 +10,8 @@ use qgate_chain::{Hash, Transport};
 use qgate_config::{Address, Pass, Plant, Port};
 use socket2::{Domain, Socket, Type};
 
+use crate::places::{Places, is_named};
+
 /// A node that loses its quorum goes on passing for up to this long. It outlasts an election.
 const LEASE_MIN: Duration = Duration::from_secs(3);
 pub(crate) const BACKLOG: i32 = 256;
@@ -20,6 +22,8 @@ pub(crate) struct Plan {
     pub(crate) revision: Option<Hash>,
     pub(crate) doors: BTreeMap<DoorId, Door>,
     pub(crate) sockets: BTreeMap<DoorId, Arc<Socket>>,
+    /// The devices whose addresses are in a chain, by their cells.
+    pub(crate) named: BTreeMap<String, Arc<[String]>>,
 }
 
 /// Where connections arrive: at a floating address, or from controllers at a server's address.
@@ -34,8 +38,6 @@ pub(crate) struct Door {
     /// The one controller behind it, or all that may reach its server.
     devices: Vec<Arc<Device>>,
     pass: Option<Pass>,
-    /// All the plant's devices that may take Modbus on this port.
-    modbus_servers: Vec<Address>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -43,16 +45,14 @@ pub(crate) struct Device {
     pub(crate) cell: String,
     pub(crate) name: String,
     pub(crate) address: Address,
+    /// As for [`qgate_config::Cell::device_of`].
+    pub(crate) name_in_chain: String,
     pub(crate) floating: IpAddr,
     pub(crate) mbit_s: u16,
 }
 
 pub(crate) fn doors(plant: &Plant, node: &str) -> BTreeMap<DoorId, Door> {
-    let (mut doors, mut modbus_servers) = (BTreeMap::new(), BTreeMap::new());
-    let on_port = |&number: &u16| {
-        let all = plant.cells.iter().flat_map(|cell| &cell.controllers);
-        Vec::from_iter(all.filter(|it| it.is_modbus_port(number)).map(|it| it.address.clone()))
-    };
+    let mut doors = BTreeMap::new();
     for cell in plant.cells_of(node) {
         for controller in &cell.controllers {
             let Some(floating) = controller.floating_address.map(|it| it.to_canonical()) else {
@@ -63,6 +63,7 @@ pub(crate) fn doors(plant: &Plant, node: &str) -> BTreeMap<DoorId, Door> {
                 cell: cell.name.clone(),
                 name,
                 address,
+                name_in_chain: cell.device_of(controller),
                 floating,
                 mbit_s: controller.pass_mbit_s.get(),
             });
@@ -70,15 +71,20 @@ pub(crate) fn doors(plant: &Plant, node: &str) -> BTreeMap<DoorId, Door> {
             let outbound = controller.servers().map(|(host, port)| (host.into(), port, None));
             for (host, port, pass) in inbound.chain(outbound) {
                 let id = DoorId { host, port, is_outbound: pass.is_none() };
-                let door = doors.entry(id).or_insert_with(|| {
-                    let servers = modbus_servers.entry(port.number).or_insert_with_key(on_port);
-                    Door { devices: Vec::new(), pass, modbus_servers: servers.clone() }
-                });
+                let door = doors.entry(id).or_insert(Door { devices: Vec::new(), pass });
                 door.devices.push(device.clone());
             }
         }
     }
     doors
+}
+
+pub(crate) fn named(plant: &Plant, node: &str) -> BTreeMap<String, Arc<[String]>> {
+    let cells = plant.cells_of(node).map(|cell| {
+        let named = cell.controllers.iter().filter(|it| is_named(&it.address));
+        (cell.name.clone(), Arc::from_iter(named.map(|it| cell.device_of(it))))
+    });
+    cells.filter(|(_, devices)| !devices.is_empty()).collect()
 }
 
 impl Plan {
@@ -96,15 +102,18 @@ impl Plan {
         }
     }
 
-    /// Where a door leads at present, unless that is unknown or may be a guarded Modbus port. The
-    /// plant file's own checks can't tell which host names stand for one device.
-    pub(crate) fn target(&self, id: DoorId) -> Option<SocketAddr> {
-        let ip = |address| Some(qgate_names::known(address).ok()?.ip().to_canonical());
-        let door = self.doors.get(&id)?;
-        let host = if id.is_outbound { id.host } else { ip(&door.devices[0].address)? };
-        let suspects = door.modbus_servers.iter().filter(|it| ip(it).is_none_or(|it| it == host));
-        // Counting them has all their names looked up at once.
-        (suspects.count() == 0).then_some(SocketAddr::new(host, id.port.number))
+    /// Where `device` is, and where a call at its door leads. Bytes pass both ways, so there is no
+    /// way if either end may be a guarded Modbus port.
+    pub(crate) fn way(
+        &self,
+        places: &Places,
+        (id, device): (DoorId, &Device),
+        caller: SocketAddr,
+    ) -> Option<(IpAddr, SocketAddr)> {
+        let place = places.of(&device.address, &device.name_in_chain)?;
+        let target = SocketAddr::new(if id.is_outbound { id.host } else { place }, id.port.number);
+        let is_guarded = [caller, target].iter().any(|&it| places.may_take_modbus(&self.plant, it));
+        (!is_guarded).then_some((place, target))
     }
 }
 
@@ -174,8 +183,15 @@ mod tests {
         qgate_names::within(&controllers[1].address, Duration::from_secs(30)).unwrap();
         let cell = Cell { controllers, nodes: ["a", "b", "c"].map(Into::into), ..Cell::default() };
         let plant = Plant { cells: vec![cell], ..Plant::default() };
-        let plan = Plan { doors: doors(&plant, "a"), ..Plan::default() };
-        let targets = Vec::from_iter(plan.doors.keys().map(|&id| plan.target(id)));
+        let plan = Plan { doors: doors(&plant, "a"), plant: plant.into(), ..Plan::default() };
+        let targets_of = |caller: &str| {
+            let way = |(&id, door): (_, &Door)| {
+                plan.way(&Places::default(), (id, &door.devices[0]), caller.parse().unwrap())
+            };
+            Vec::from_iter(plan.doors.iter().map(|it| Some(way(it)?.1)))
+        };
+        assert_eq!(targets_of("127.0.0.1:502"), [None, None]);
+        let targets = targets_of("10.0.1.20:502");
         assert_eq!(targets, [Some(([127, 0, 0, 1], 80).into()), None]);
     }
 }

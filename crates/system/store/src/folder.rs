@@ -208,6 +208,11 @@ pub fn format_of(dir: &Path) -> Result<Option<u16>, Error> {
     Ok(checkpoint.and_then(|bytes| Checkpoint::version_of(&bytes)))
 }
 
+/// Keeps any node from opening the data folder `dir`, until the result is dropped.
+pub fn lock(dir: &Path) -> Result<File, Error> {
+    DataFolder(std::path::absolute(dir).context("find", dir)?).lock()
+}
+
 /// Says whether this process now has `file` to itself.
 pub(crate) fn try_lock(file: &File, path: &Path) -> Result<bool, Error> {
     match file.try_lock() {

@@ -43,7 +43,7 @@ mod vouching;
 mod writer;
 
 pub use error::Error;
-pub use folder::{format_of, history_of};
+pub use folder::{format_of, history_of, lock};
 pub use format::{LogDamage, Owner};
 pub use level::{confirm_level, confirmed_level};
 pub use live_tail::LiveTail;

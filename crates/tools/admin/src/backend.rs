@@ -1,6 +1,6 @@
 //! What the admin port needs from its node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -50,6 +50,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The revisions that the node keeps.
     fn shelf(&self) -> Result<Shelf, BackendError>;
+
+    /// The time by which tokens expire, which the node's peers may have corrected.
+    fn time(&self) -> jiff::Timestamp {
+        jiff::Timestamp::now()
+    }
 
     /// The one whose keys and tokens it goes by, even if it can't run or store it. This never blocks.
     fn newest_revision(&self) -> Option<Arc<Revision>>;
@@ -127,6 +132,8 @@ pub struct Offer {
     pub steps: Vec<Revision>,
     /// What the node is to do with it.
     pub intent: Intent,
+    /// Whether the node itself has seen that two others have taken it, or a chain. No client can say so.
+    pub is_witnessed: bool,
 }
 
 /// What an [`Offer`] asks of a node.
@@ -164,6 +171,17 @@ pub struct Standing {
     pub kept: Option<String>,
     /// The last one in the chain of each of its cells.
     pub chains: BTreeMap<String, Option<RevisionId>>,
+}
+
+impl Standing {
+    /// The revisions that at least two of these nodes have taken, or have in a chain.
+    pub fn witnessed<'a>(nodes: impl Iterator<Item = &'a Self>) -> BTreeSet<RevisionId> {
+        let named = nodes.flat_map(|it| {
+            BTreeSet::from_iter(it.chains.values().chain([&it.revision, &it.heeded]).flatten())
+        });
+        let mut once = BTreeSet::new();
+        named.copied().filter(|&id| !once.insert(id)).collect()
+    }
 }
 
 /// Why a node didn't do as it was asked.

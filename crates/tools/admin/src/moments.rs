@@ -21,9 +21,15 @@ impl Moments {
         Self(self.0 & !(cause | cause << 1 | cause >> 1))
     }
 
-    /// Whether it goes on: it is in two of the sample under way and the two before.
-    pub(crate) fn go_on(self) -> bool {
-        (self.0 & 0b111).count_ones() >= 2
+    /// Whether it has recurred, and has yet to stay away for three times its longest gap.
+    pub(crate) fn may_recur(self) -> bool {
+        let ages = Vec::from_iter((0..u32::BITS).filter(|age| self.0 >> age & 1 == 1));
+        ages.windows(2).any(|pair| ages[0] < 3 * (pair[1] - pair[0]))
+    }
+
+    /// Whether it is in one of so many newest samples.
+    pub(crate) fn are_within(self, samples: u32) -> bool {
+        self.0.trailing_zeros() < samples
     }
 
     /// Whether over half of them are close to one of `cause`.
@@ -51,5 +57,22 @@ impl BitOr for Moments {
 
     fn bitor(self, other: Self) -> Self {
         Self(self.0 | other.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_keeps_coming_is_never_taken_to_be_over() {
+        for period in 1..=15 {
+            for phase in 0..period {
+                let moments = Moments::of((0..31).map(|age| age % period == phase));
+                assert!(moments.may_recur(), "every {period} samples, last {phase} ago");
+            }
+        }
+        let over = [0, 1, 0b11 << 3, 0b10101 << 6];
+        assert_eq!(over.map(|bits| Moments(bits).may_recur()), [false; 4]);
     }
 }

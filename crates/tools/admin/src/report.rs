@@ -16,6 +16,10 @@ use crate::{CellSnapshot, Histogram, Load, LoopTime, LostTime, Moments, Packets,
 pub(crate) const SAMPLE_SPAN: Duration = Duration::from_secs(2);
 const SAMPLES_PER_MINUTE: usize = 60 / SAMPLE_SPAN.as_secs() as usize;
 const BEHIND_MS_MAX: u64 = 1_000;
+/// A link is lossy if it has lost this many packets in a minute, which is more than a short cut costs.
+const LOST_MIN: u64 = 50;
+/// They must also be at least one in this many.
+const SENT_PER_LOST_MAX: u64 = 2_000;
 pub(crate) const SAMPLES_KEPT: usize = 10 * SAMPLES_PER_MINUTE;
 
 /// What a node answers to `GET /api/node`.
@@ -46,9 +50,16 @@ pub struct Report {
     pub started_at: Moments,
     /// Its clock as it answered, in milliseconds of Unix time.
     pub time_ms: Option<u64>,
+    /// Whether it keeps two nodes from being told at once that they can stop. 0.7.0 doesn't.
+    pub reserves_stops: bool,
 }
 
 impl Report {
+    pub(crate) fn is_lossy_to(&self, peer: &str) -> bool {
+        let packets = self.recent_packets.get(peer);
+        packets.is_some_and(|it| it.lost >= LOST_MIN.max(it.sent / SENT_PER_LOST_MAX))
+    }
+
     /// Whether it was so short of CPU in the last minute that it has read many answers late.
     pub fn was_behind(&self) -> bool {
         self.recent_lost_time.full_ms + self.recent_lost_time.starved_ms > BEHIND_MS_MAX
@@ -364,6 +375,7 @@ impl Trends {
             link_down_at: peers().map(|it| (it.clone(), when(&|new, _| new.link(it).1))).collect(),
             started_at: Moments::of((0..).map(|age| is_new && age >= self.totals.len())),
             time_ms: UNIX_EPOCH.elapsed().ok().map(|time| time.as_millis() as u64),
+            reserves_stops: true,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qgate_config::keys::Tokens;
-use qgate_config::revision::{BYTES_MAX, Revision, RevisionId, Shelf};
+use qgate_config::revision::{BYTES_MAX, Backing, Revision, RevisionId, Shelf};
 use qgate_config::{Plant, PublicKeys};
 use qgate_history::{FileName, Storage};
 
@@ -122,7 +122,7 @@ pub(crate) fn keys_since(
     for id in ids {
         if last.is_none_or(|last| last.number < id.number)
             && let Some(next) = get(id)
-            && next.check(keys.plant_id(), last, &tokens).is_ok()
+            && next.check(keys.plant_id(), last, &tokens, Backing::Witnessed).is_ok()
         {
             (last, tokens) = (Some(id), next.tokens());
             teacher = keys.learn(&next)?.then_some(next).or(teacher);

@@ -1,6 +1,6 @@
 //! Tokens that have a name and a role. An administrator's token also signs revisions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::edits::Owner;
-use super::{Edits, Folder, KeyError, PUBLIC, PublicKey, SECRET, if_there, random, read, read_own};
+use super::{
+    Credential, Edits, Folder, KeyError, PUBLIC, PublicKey, SECRET, if_there, random, read,
+    read_own,
+};
 use crate::{Plant, is_name};
 
 pub(crate) const FILE: &str = "tokens";
@@ -162,6 +165,16 @@ impl Token {
         ![SHARED_ADMIN, SHARED_READER].contains(&&*self.name)
     }
 
+    /// Whether it stands for `admin.signer`.
+    fn is_signer(&self) -> bool {
+        self.name == SHARED_ADMIN && self.key().is_some()
+    }
+
+    /// Each stands for its holder's secret.
+    fn credentials(&self) -> impl Iterator<Item = Credential> + use<> {
+        [self.sha256].into_iter().chain(self.key.map(|it| it.key.to_bytes()))
+    }
+
     pub(super) fn is_named(&self, name: &str) -> bool {
         self.name.eq_ignore_ascii_case(name)
     }
@@ -188,12 +201,15 @@ impl Tokens {
         Ok(if_there(read(plant, FILE, Self::from_text))?.unwrap_or_default())
     }
 
+    /// An entry that no command could have made, or could end, counts as revoked.
     pub(crate) fn from_text(text: &str) -> Option<Self> {
+        let Self { replaced, list, .. } = toml::from_str(text).ok()?;
         let unbundled = text.lines().filter_map(|line| line.strip_prefix(UNBUNDLED));
-        Some(Self {
-            unbundled: unbundled.map(String::from).collect(),
-            ..toml::from_str(text).ok()?
-        })
+        let unbundled = unbundled.map(String::from).collect();
+        let mut tokens = Self { replaced, unbundled, list: Vec::new() };
+        list.into_iter().for_each(|token| tokens.insert(token));
+        tokens.end_if(|it| !it.is_signer() && check_name(&it.name).is_err());
+        Some(tokens)
     }
 
     /// By name.
@@ -211,6 +227,13 @@ impl Tokens {
         self.replaced.extend(other.replaced);
         self.unbundled.extend(other.unbundled);
         other.list.into_iter().for_each(|token| self.insert(token));
+        self.end_twins();
+    }
+
+    /// Whether several work as `admin.signer`, and one of them is new since the `earlier` list.
+    pub(crate) fn add_a_second_signer_to(&self, earlier: &Self) -> bool {
+        let signers = Vec::from_iter(self.iter().filter(|it| it.is_signer() && !it.revoked));
+        signers.len() > 1 && signers.iter().any(|it| !earlier.list.contains(it))
     }
 
     /// Takes in the tokens that `other` hasn't revoked. One that this list revokes stays so.
@@ -255,8 +278,22 @@ impl Tokens {
     }
 
     /// Revokes those for which `ends` holds.
-    pub(super) fn end_if(&mut self, ends: impl Fn(&Token) -> bool) {
+    pub(crate) fn end_if(&mut self, ends: impl Fn(&Token) -> bool) {
         self.list.iter_mut().for_each(|token| token.revoked |= ends(token));
+        self.end_twins();
+    }
+
+    /// A secret that has ended under one name has ended under all.
+    fn end_twins(&mut self) {
+        let revoked = self.iter().filter(|it| it.revoked).flat_map(Token::credentials);
+        let replaced = self.replaced.iter().filter_map(|it| super::from_hex(it));
+        let mut ended = HashSet::<Credential>::from_iter(revoked.chain(replaced));
+        while let Some(twin) = (self.list.iter_mut())
+            .find(|it| !it.revoked && it.credentials().any(|it| ended.contains(&it)))
+        {
+            twin.revoked = true;
+            ended.extend(twin.credentials());
+        }
     }
 
     fn insert(&mut self, token: Token) {

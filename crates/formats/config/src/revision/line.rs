@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use super::{Heading, Revision, RevisionError, RevisionId};
+use super::{Backing, Heading, Revision, RevisionError, RevisionId};
 use crate::PlantId;
 use crate::keys::Tokens;
 
@@ -30,18 +30,21 @@ impl Revision {
     pub fn check_line(
         &self,
         plant: PlantId,
-        running: Option<RevisionId>,
+        running: Option<&Self>,
         tokens: &Tokens,
         steps: &[Self],
+        backing: Backing,
     ) -> Result<(), RevisionError> {
         let mut tokens = tokens.clone();
-        for step in steps.iter().filter(|it| it.plant_id() == plant && self.follows(&it.id())) {
+        // A step that the node has passed could only bring back a token that has left its list.
+        let is_ahead = |id| self.follows(&id) && running.is_none_or(|it| !it.covers(&id));
+        for step in steps.iter().filter(|it| it.plant_id() == plant && is_ahead(it.id())) {
             // A forger would leave out the steps that revoke him, so only the node's own list counts.
-            if step.signer_among(&tokens).is_ok() {
+            if step.signer_among(&tokens, backing).is_ok() {
                 tokens.add_valid(&step.tokens());
             }
         }
-        self.check(plant, running, &tokens)
+        self.check(plant, running.map(Self::id), &tokens, backing)
     }
 
     /// Its `steps` and itself, end to end.

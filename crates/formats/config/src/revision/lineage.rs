@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use ed25519_dalek::VerifyingKey;
 use jiff::Timestamp;
 
-use super::{Revision, RevisionError, RevisionId, Shelf};
+use super::{Backing, Revision, RevisionError, RevisionId, Shelf};
 use crate::keys::{Credential, Credentials, Edits, Tokens};
 use crate::{KeyError, Plant, PlantId};
 
@@ -39,20 +39,38 @@ struct Vouched {
 }
 
 impl Lineage {
-    /// Judges the revisions in the plant's key folder, of which nodes are `running` some.
-    pub fn of(plant: &Plant, running: &BTreeSet<RevisionId>) -> Result<Self, RevisionError> {
+    /// Judges the revisions in the plant's key folder, of which nodes are `running` some. Two nodes
+    /// have named each of the `witnessed`.
+    pub fn of(
+        plant: &Plant,
+        running: &BTreeSet<RevisionId>,
+        witnessed: &BTreeSet<RevisionId>,
+    ) -> Result<Self, RevisionError> {
         let (base, shelf) = (Revision::of_key_folder(plant)?, Shelf::of(&plant.keys));
         let get = |id| match base.as_ref().filter(|base| base.id() == id) {
             Some(base) => Ok(base.clone()),
             None => shelf.get(id)?.ok_or(RevisionError::Damaged),
         };
-        let in_force = running | &base.iter().map(Revision::id).collect();
+        let witnessed = Vec::from_iter(witnessed.iter().filter_map(|&id| get(id).ok()));
+        let backing = |revision: &Revision| {
+            let is_witnessed = witnessed.iter().any(|it| it.covers(&revision.id()));
+            if is_witnessed { Backing::Witnessed } else { Backing::NoneAt(Timestamp::now()) }
+        };
+        // No node would take a revision that followed any other.
+        let can_be_followed = |it: &Revision| {
+            backing(it) == Backing::Witnessed || it.is_in_sequence(base.as_ref().map(Revision::id))
+        };
+        let running = running
+            .iter()
+            .copied()
+            .filter(|&id| get(id).ok().is_none_or(|it| can_be_followed(&it)));
+        let in_force = BTreeSet::from_iter(running.chain(base.iter().map(Revision::id)));
         let newest = in_force.iter().map(|&id| get(id)).collect::<Result<Vec<_>, _>>()?;
         let is_settled = |id: &RevisionId| base.is_some() && newest.iter().all(|it| it.follows(id));
         let open = &in_force | &shelf.ids()?.into_iter().filter(|id| !is_settled(id)).collect();
-        let open = open.into_iter().filter_map(|id| get(id).ok());
+        let open = open.into_iter().filter_map(|id| get(id).ok()).filter(can_be_followed);
 
-        let vouched = vouch(plant, base.as_ref(), open)?;
+        let vouched = vouch(plant, base.as_ref(), open, backing)?;
         // Of two rivals that oust each other, the one that this key folder has more cause to trust wins.
         // Those that have been joined, and that no node runs any more, have had their say.
         let is_last = |id: &RevisionId| !vouched.iter().any(|it| it.revision.follows(id));
@@ -112,7 +130,10 @@ impl Lineage {
         let edits = edits.not_outdone(&inherited, &own);
         let objection = edits.check(&inherited, &own).err();
         // A token that its revocation didn't see stays valid until that is run again.
-        Ok((edits.of_keys().play(inherited, own), objection))
+        let mut credentials = edits.of_keys().play(inherited, own);
+        // Whoever checks an archive has only the signer's word for a revision's date.
+        credentials.tokens.end_if(|it| it.key().is_some() && !it.is_valid_at(Timestamp::now()));
+        Ok((credentials, objection))
     }
 }
 
@@ -122,6 +143,7 @@ fn vouch(
     plant: &Plant,
     base: Option<&Revision>,
     open: impl Iterator<Item = Revision>,
+    backing: impl Fn(&Revision) -> Backing,
 ) -> Result<Vec<Vouched>, RevisionError> {
     let id = PlantId::load(plant)?;
     let mut known = base.map_or_else(|| Tokens::load(plant), |base| Ok(base.tokens()))?.unrevoked();
@@ -133,7 +155,9 @@ fn vouch(
         };
         let signer = match base.is_some_and(|base| base.covers(&revision.id())) {
             true => Some(revision.header.key.key),
-            false => revision.signer_among(&known).ok().filter(|it| !had_ended(it)),
+            false => {
+                revision.signer_among(&known, backing(&revision)).ok().filter(|it| !had_ended(it))
+            }
         };
         if let Some(signer) = signer {
             let tokens = revision.tokens();

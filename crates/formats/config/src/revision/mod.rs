@@ -7,6 +7,7 @@
 //! administrator of the one that it runs has signed it, or has let its signer in. Whoever holds
 //! several keys signs with all, since each node knows only those of its own day.
 
+mod claims;
 pub(crate) mod files;
 mod line;
 mod lineage;
@@ -17,7 +18,8 @@ use std::fmt;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+pub use claims::Backing;
+use ed25519_dalek::{Signature, Signer, SigningKey};
 pub use files::Files;
 use jiff::Timestamp;
 pub use lineage::{Lineage, Repute};
@@ -141,10 +143,14 @@ pub enum RevisionError {
     Rival { offered: RevisionId, running: RevisionId },
     #[error("the key that signed it as {0} is no administrator's")]
     UnknownSigner(String),
-    #[error("the token with which {0} signed it has been revoked, or had expired")]
+    #[error("the token with which {0} signed it has been revoked, or has expired")]
     EndedSigner(String),
     #[error("it would leave the plant without a lasting administrator")]
     LocksOut,
+    #[error("its number or its parent doesn't fit the revisions that it follows")]
+    OutOfSequence,
+    #[error("it would add a second admin.signer; run `qgate key replace-admin`, and apply that")]
+    SecondSigner,
     #[error("give a reason of one line, with 1 to {REASON_BYTES_MAX} bytes")]
     BadReason,
     #[error(transparent)]
@@ -251,44 +257,6 @@ impl Revision {
     /// Makes this the one in the plant's key folder.
     pub(crate) fn save_in_key_folder(&self, plant: &Plant) -> Result<(), RevisionError> {
         self.save(&plant.keys.join(Self::FILE))
-    }
-
-    /// Checks that a node of `plant` may change to this, if it has these `tokens` and is `running`
-    /// that revision.
-    pub fn check(
-        &self,
-        plant: PlantId,
-        running: Option<RevisionId>,
-        tokens: &Tokens,
-    ) -> Result<(), RevisionError> {
-        if self.header.plant != plant.0 {
-            return Err(RevisionError::Foreign);
-        }
-        if let Some(running) = running.filter(|running| !self.follows(running)) {
-            let offered = self.id();
-            return Err(match offered.number < running.number {
-                true => RevisionError::Old { offered, running },
-                false => RevisionError::Rival { offered, running },
-            });
-        }
-        self.signer_among(tokens)?;
-        let lasts =
-            self.tokens().iter().any(|it| it.key().is_some() && it.is_valid_at(Timestamp::MAX));
-        lasts.then_some(()).ok_or(RevisionError::LocksOut)
-    }
-
-    /// The first of its signers that is an administrator by these `tokens`.
-    fn signer_among(&self, tokens: &Tokens) -> Result<VerifyingKey, RevisionError> {
-        let Header { by, time, .. } = &self.header;
-        let mut error = RevisionError::UnknownSigner(by.clone());
-        for PublicKey { key, .. } in self.signers() {
-            match tokens.iter().find(|it| it.key() == Some(key) && it.name == *by) {
-                Some(token) if token.is_valid_at(*time) => return Ok(key),
-                Some(_) => error = RevisionError::EndedSigner(by.clone()),
-                None => {}
-            }
-        }
-        Err(error)
     }
 
     /// Whether its signer knew of `earlier`, and meant this to take its place.

@@ -53,6 +53,7 @@ impl Replica {
             awaits_third_node: self.gate.revisions.awaits_third(&self.consensus),
             keeps_stalling: consensus.slowness(host) == Some(Slowness::Stalls),
             is_distant: consensus.slowness(host) == Some(Slowness::Links),
+            slow_links: consensus.slow_links(host).map(name).collect(),
             unreached: self.gate.controllers().unreached_names(host.instant()),
             counters: Counters { terms_led, handovers, ..self.gate.counters() },
         }

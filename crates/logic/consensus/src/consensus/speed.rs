@@ -1,6 +1,6 @@
 //! The one rule for a node at which a commit takes too long, for its disk, its cores or its links.
 
-use qgate_types::{Instant, PEERS};
+use qgate_types::{Instant, PEERS, PeerIndex};
 
 use super::Consensus;
 use crate::host::Host;
@@ -25,6 +25,11 @@ impl Consensus {
     /// Whether its links may be slow, and it's too soon to say.
     pub fn doubts_links(&self, host: &Host) -> bool {
         self.speed(host) == Speed::Doubtful
+    }
+
+    /// The peers with which alone a commit would take too long.
+    pub fn slow_links(&self, host: &Host) -> impl Iterator<Item = PeerIndex> {
+        PEERS.into_iter().filter(move |&peer| host.link(self.peer_id(peer)).speed() >= Speed::Slow)
     }
 
     /// What its links say of its own cable.

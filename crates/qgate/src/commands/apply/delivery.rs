@@ -168,7 +168,12 @@ impl<'a> Delivery<'a> {
             |node: &&str| self.revision.signers().any(|it| self.signers_of(node).contains(&it));
         let (current, behind): (Vec<_>, Vec<_>) = nodes.iter().copied().partition(knows);
         for (nodes, steps) in [(current, &[][..]), (behind, &self.steps)] {
-            let offer = Offer { revision: self.revision.clone(), steps: steps.to_vec(), intent };
+            let offer = Offer {
+                revision: self.revision.clone(),
+                steps: steps.to_vec(),
+                intent,
+                is_witnessed: false,
+            };
             self.client.offer(&nodes, &offer, &mut hear);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt::Write;
 
 use anyhow::{Context, bail};
-use qgate_admin::{Client, ClientError};
+use qgate_admin::{Client, ClientError, Standing};
 use qgate_config::keys::{self, Credentials, Draft};
 use qgate_config::revision::{Lineage, Repute, Revision, RevisionId, Shelf};
 use qgate_config::{Plant, StationTrust};
@@ -46,7 +46,8 @@ impl Outlook {
 
     pub(super) fn of(plant: &Plant, standings: Standings) -> anyhow::Result<Self> {
         let running = standings.values().flatten().filter_map(|it| it.revision).collect();
-        let lineage = Lineage::of(plant, &running)?;
+        let lineage =
+            Lineage::of(plant, &running, &Standing::witnessed(standings.values().flatten()))?;
         Ok(Self { standings, draft: Draft::new(plant, &lineage)?, lineage })
     }
 

@@ -159,7 +159,7 @@ fn engine_controller(
         name: controller.name.as_str().into(),
         id: revisions::device_id(controller),
         meanings: revisions::meanings(controller),
-        device: device_of(cell, controller),
+        device: cell.device_of(controller),
         deadline: plant.deadline_of(controller),
         transit_max: if is_fenced_loopback { Duration::ZERO } else { plant.transit_max() },
         timeout: controller.timeout,
@@ -185,18 +185,6 @@ fn engine_controller(
 /// Two nodes would keep no pause between their requests, and without ids would mix up the replies.
 fn takes_two_nodes(controller: &Controller) -> bool {
     controller.max_connections != Some(1) && allows_further_connections(controller)
-}
-
-/// A connection is known by its device's address. Controllers that share one have a connection
-/// each, so all but the first are told apart by their stations' port.
-fn device_of(cell: &Cell, controller: &Controller) -> String {
-    let address = controller.address.canonical();
-    let comes_first =
-        |it: &Controller| it.port < controller.port && it.address.canonical() == address;
-    match cell.controllers.iter().any(comes_first) {
-        true => format!("{address}/{}", controller.port),
-        false => address.to_string(),
-    }
 }
 
 #[cfg(test)]

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use qgate_address::Addresses;
 use qgate_admin::{BackendError, Intent, Offer, Taken};
 use qgate_config::keys::Bundle;
-use qgate_config::revision::{Revision, RevisionError, Shelf};
+use qgate_config::revision::{Backing, Revision, RevisionError, Shelf};
 use qgate_config::{Edition, KeyError, Plant};
 
-use super::{Listeners, Supervisor, editions, room_for_stations};
+use super::{Supervisor, checks, editions};
 use crate::setup::Setup;
-use crate::{Error, Options, revisions};
+use crate::{Error, Options, clock, revisions};
 
 /// What the last rehearsal made, since reading a large plant twice would cost a third more.
 pub(super) struct Rehearsed {
@@ -49,9 +49,11 @@ pub(super) fn reload(node: &mut Supervisor) -> Result<(), Error> {
 
 /// Carries out an offer from `qgate apply`, or of a revision that was fetched from a peer.
 pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, BackendError> {
-    let Offer { revision, steps, intent } = offer;
+    let Offer { revision, steps, intent, is_witnessed } = offer;
+    let backing =
+        if is_witnessed { Backing::Witnessed } else { Backing::NoneAt(clock::timestamp()) };
     let (before, heading) = (node.setup().revision_id(), revision.heading());
-    let taken = take(node, revision, &steps, intent);
+    let taken = take(node, revision, (&steps, backing), intent);
     match &taken {
         _ if intent != Intent::Run || before == Some(heading.id) => {}
         Ok(_) => node.backend.set_reload_error(None),
@@ -90,7 +92,7 @@ pub(super) fn consider(node: &mut Supervisor, offer: Offer) -> Result<Taken, Bac
 fn take(
     node: &mut Supervisor,
     new: Arc<Revision>,
-    steps: &[Revision],
+    (steps, backing): (&[Revision], Backing),
     intent: Intent,
 ) -> Result<Arc<Setup>, Error> {
     let old = node.setup();
@@ -99,7 +101,8 @@ fn take(
     }
     // Such a one has been checked, and may since have revoked its own signer.
     if old.heeded.as_ref().is_none_or(|it| it.id() != new.id()) {
-        new.check_line(old.keys.plant_id(), old.revision_id(), old.access.named(), steps)?;
+        let (plant, running) = (old.keys.plant_id(), old.revision.as_deref());
+        new.check_line(plant, running, old.access.named(), steps, backing)?;
     }
     if intent == Intent::Heed {
         return heed(node, new).map(|()| node.setup());
@@ -115,15 +118,7 @@ fn take(
         return run_or_heed(node, setup, Some(new));
     }
     let new = setup?;
-    room_for_stations(&new, crate::make_room_for_files()?)?;
-    node.passing.check(&new)?;
-    super::own_ports::check(node, &new)?;
-    let mut open = Listeners::new();
-    for cell in new.plant.cells_of(&new.name) {
-        cell.controllers
-            .iter()
-            .try_for_each(|it| node.listen(&new, cell, it, &mut open).map(drop))?;
-    }
+    checks::run(&new, &node.options.data, Some(node))?;
     Ok(node.rehearsed.insert(Rehearsed { from: old, to: Arc::new(new) }).to.clone())
 }
 

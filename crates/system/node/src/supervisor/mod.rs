@@ -6,6 +6,7 @@
 pub(crate) mod bequests;
 mod births;
 mod changes;
+mod checks;
 mod clock_notes;
 mod drain;
 mod editions;
@@ -41,7 +42,6 @@ use crate::cores::CoreWatch;
 use crate::event_loop::Surroundings;
 use crate::history::HistoryServices;
 use crate::loops::Loops;
-use crate::open_files::room_for_stations;
 use crate::order::Order;
 use crate::passing::Passing;
 use crate::rule_notes::NotedRules;
@@ -62,6 +62,7 @@ pub(crate) struct Supervisor {
     listeners: Listeners,
     /// Those on which it admits peers.
     peer_ports: Vec<u16>,
+    admin_ports: Vec<u16>,
     greeter: Greeter,
     room: Room,
     passing: Passing,
@@ -100,8 +101,11 @@ impl Supervisor {
         fail: impl FnOnce(Error) + Clone + Send + 'static,
     ) -> Result<Self, Error> {
         let setup = Arc::new(roster::learn_of_moves(Setup::load(&options)?, &options.data)?);
-        let connections_max = room_for_stations(&setup, crate::make_room_for_files()?)?;
-        roster::check_former_addresses(&setup, &options.data)?;
+        // What is in the kernel may belong to a process that has the folder.
+        let lock = qgate_store::lock(&options.data)?;
+        let connections_max = checks::run(&setup, &options.data, None)?;
+        let (addresses, fence) = prepare_network(&setup)?;
+        drop(lock);
         let cores = thread::available_parallelism()?.get();
         let count = count_loops(&setup, options.loops, cores);
         let is_restored = roster::is_restored(&options.data)?;
@@ -123,7 +127,7 @@ impl Supervisor {
         let releases = Releases::load(&options.data)?;
         let owed_notes = OwedNotes::load(&options.data)?;
         let lapses = lapses::Lapses::load(&options.data)?;
-        let (addresses, fence) = prepare_network(&setup, &options)?;
+        addresses.keep_blocks_in(&options.data)?;
         crate::stations::start_filter(&options.data);
         let address = setup.node().listen_address(setup.node().peer_port);
         let peer_port = own_ports::listen(address, "peers")?;
@@ -170,6 +174,7 @@ impl Supervisor {
             threads,
             listeners,
             peer_ports: vec![address.port()],
+            admin_ports: vec![setup.node().admin_port],
             greeter: Greeter::default(),
             room,
             cells,
@@ -287,8 +292,11 @@ impl Supervisor {
         plant.cells.retain(|other| other.name != cell.name);
         plant.cells.push(cell.clone());
         plant.check_placement(Some(&setup.name))?;
-        let listen = |it| self.listen(setup, cell, it, &mut Listeners::new()).map(drop);
-        cell.controllers.iter().try_for_each(listen)
+        let open = |it| {
+            listen((&self.listeners, &self.greeter), setup, cell, it, &mut Listeners::new())
+                .map(drop)
+        };
+        cell.controllers.iter().try_for_each(open)
     }
 
     pub(crate) fn move_error(&self) -> Option<&str> {
@@ -324,7 +332,7 @@ impl Supervisor {
 
     /// Has the running node change over to `new`, or else leaves it as it is.
     fn take_up(&mut self, new: &Arc<Setup>) -> Result<(), Error> {
-        let connections_max = room_for_stations(new, crate::make_room_for_files()?)?;
+        let connections_max = checks::without_ports(new)?;
         // Dropping this fence leaves its filters in place. It shows that each can be raised.
         qgate_device_io::raise_fence(&new.plant, &new.name)?;
         let admin = self.admin.prepare(new.served().clone(), new.node_keys())?;
@@ -410,8 +418,10 @@ impl Supervisor {
         self.passing.check(setup)?;
         let mut listening = Vec::new();
         for cell in setup.plant.cells_of(&setup.name) {
-            let listen = |controller| self.listen(setup, cell, controller, &mut open);
-            listening.push((cell, cell.controllers.iter().map(listen).collect::<Result<_, _>>()?));
+            let ports = |controller| {
+                listen((&self.listeners, &self.greeter), setup, cell, controller, &mut open)
+            };
+            listening.push((cell, cell.controllers.iter().map(ports).collect::<Result<_, _>>()?));
         }
         let new = listening.iter().map(|(cell, _)| cell.name.as_str());
         self.surroundings
@@ -425,29 +435,6 @@ impl Supervisor {
             plan.cells.push(CellPlan { cell, restored, listeners, released_since });
         }
         Ok((plan, open))
-    }
-
-    /// The sockets on which stations reach `controller`, which are added to `open` too.
-    fn listen(
-        &self,
-        setup: &Setup,
-        cell: &Cell,
-        controller: &Controller,
-        open: &mut Listeners,
-    ) -> Result<Vec<Arc<Listener>>, Error> {
-        let mut listeners = Vec::new();
-        for entrance @ Entrance { address, .. } in controller.entrances(setup.node()) {
-            let listener = StationPort::open(entrance, &self.listeners, &self.greeter);
-            let listener = listener.map_err(|(address, cause)| {
-                let what = format!("{} of cell {}", controller.name, cell.name);
-                Error::Listen { address, what, cause }
-            })?;
-            if open.insert(address, listener.clone()).is_some() {
-                return Err(Error::SharedPort(address));
-            }
-            listeners.push(listener);
-        }
-        Ok(listeners)
     }
 
     fn note(&self, topic: Topic, text: &str) {
@@ -467,18 +454,36 @@ impl Supervisor {
     }
 }
 
-/// Sets up what the kernel must hold before any request is taken.
-fn prepare_network(
+/// The sockets on which stations reach `controller`, which are added to `open` too.
+fn listen(
+    (present, greeter): (&Listeners, &Greeter),
     setup: &Setup,
-    options: &Options,
-) -> Result<(Addresses, qgate_fence::Fence), Error> {
+    cell: &Cell,
+    controller: &Controller,
+    open: &mut Listeners,
+) -> Result<Vec<Arc<Listener>>, Error> {
+    let mut listeners = Vec::new();
+    for entrance @ Entrance { address, .. } in controller.entrances(setup.node()) {
+        let listener = StationPort::open(entrance, present, greeter);
+        let listener = listener.map_err(|(address, cause)| {
+            let what = format!("{} of cell {}", controller.name, cell.name);
+            Error::Listen { address, what, cause }
+        })?;
+        if open.insert(address, listener.clone()).is_some() {
+            return Err(Error::SharedPort(address));
+        }
+        listeners.push(listener);
+    }
+    Ok(listeners)
+}
+
+/// Sets up what the kernel must hold before any request is taken.
+fn prepare_network(setup: &Setup) -> Result<(Addresses, qgate_fence::Fence), Error> {
     qgate_names::learn(&setup.plant, &setup.name, NAME_TIME_MAX);
     // This comes first, since it adds the routes to controllers that share a floating address.
     let addresses = Addresses::start()?;
     addresses.set_plant(&setup.plant, &setup.name);
     addresses.remove_leftovers();
-    addresses.keep_blocks_in(&options.data)?;
-    crate::stations::check_privileges(&setup.plant, &setup.name)?;
     let fence = qgate_device_io::raise_fence(&setup.plant, &setup.name)?;
     Ok((addresses, fence))
 }

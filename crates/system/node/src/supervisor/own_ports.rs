@@ -10,10 +10,10 @@ use crate::setup::Setup;
 use crate::{Error, peer_port};
 
 /// Fails if the node couldn't restart on `new`. No later revision would then reach it.
-pub(super) fn check(node: &Supervisor, new: &Setup) -> Result<(), Error> {
+pub(super) fn check(running: Option<&Supervisor>, new: &Setup) -> Result<(), Error> {
     let (now, later) = (new.node(), after_restart(new));
     for (port, what) in [(later.peer_port, "peers"), (later.admin_port, "the admin port")] {
-        let is_own = port == now.admin_port || node.peer_ports.contains(&port);
+        let is_own = running.is_some_and(|node| has(node, port));
         listen(later.listen_address(if is_own { 0 } else { port }), what)?;
     }
     // A host that isn't this machine's may well be translated to the address that it binds.
@@ -30,7 +30,7 @@ pub(super) fn check(node: &Supervisor, new: &Setup) -> Result<(), Error> {
     Ok(())
 }
 
-/// Opens a new peer port beside the old one, since the peers dial it as soon as they run `new`.
+/// Opens each new port beside the old one, since peers and commands dial it as soon as they have `new`.
 pub(super) fn follow(node: &mut Supervisor, new: &Setup) -> Result<(), Error> {
     let port = after_restart(new).peer_port;
     if !node.peer_ports.contains(&port) {
@@ -39,7 +39,16 @@ pub(super) fn follow(node: &mut Supervisor, new: &Setup) -> Result<(), Error> {
         peer_port::open(listener, setup, node.loops.clone(), history, node.store().clone())?;
         node.peer_ports.push(port);
     }
+    let port = after_restart(new).admin_port;
+    if !has(node, port) {
+        node.admin.serve_too(listen(new.node().listen_address(port), "the admin port")?)?;
+        node.admin_ports.push(port);
+    }
     Ok(())
+}
+
+fn has(node: &Supervisor, port: u16) -> bool {
+    node.peer_ports.contains(&port) || node.admin_ports.contains(&port)
 }
 
 pub(super) fn listen(address: SocketAddr, what: &str) -> Result<TcpListener, Error> {

@@ -25,6 +25,8 @@ pub(crate) struct Ledger {
     sent_at: Instant,
     /// The renewal that awaits its commit.
     renewal: Option<Offer>,
+    /// An errand is due even if it has no record to take.
+    pub(crate) wants_report: bool,
 }
 
 struct Account {
@@ -57,7 +59,7 @@ impl Ledger {
 
     /// Whether the engine has all that it's owed.
     pub(crate) fn is_settled(&self) -> bool {
-        self.accounts.is_empty() && self.errand.is_none()
+        self.accounts.is_empty() && self.errand.is_none() && !self.wants_report
     }
 
     /// When [`Self::start_errand`] is next due.
@@ -69,8 +71,9 @@ impl Ledger {
             (Stage::Offered(_), Some(_)) => self.sent_at + CALM_GAP,
             _ => self.sent_at + HASTY_GAP,
         };
-        let accounts = self.accounts.values().take_while(|_| self.errand.is_none());
-        accounts.map(due_at).min().unwrap_or(Instant::NEVER)
+        let all =
+            self.accounts.values().map(due_at).chain(self.wants_report.then_some(self.sent_at));
+        all.take_while(|_| self.errand.is_none()).min().unwrap_or(Instant::NEVER)
     }
 
     pub(crate) fn start_errand(&mut self, now: Instant, lease: Duration) -> Vec<Entry> {
@@ -91,7 +94,7 @@ impl Ledger {
         let mut entries = Vec::from_iter(self.accounts.iter().filter_map(entry));
         entries.extend((wants_renewal && self.renewal.is_none()).then_some((None, Entry::Renewed)));
         let (flows, entries) = entries.into_iter().unzip();
-        (self.errand, self.sent_at) = (Some(flows), now);
+        (self.errand, self.sent_at, self.wants_report) = (Some(flows), now, false);
         entries
     }
 

@@ -50,7 +50,7 @@ impl World {
         }
         let (committed, passages) = (self.chain.origins().to_vec(), self.chain.passages().to_vec());
         let mut report =
-            Report { ids: Vec::new(), committed, passages, has_revision: !self.is_revised };
+            Report { committed, passages, has_revision: !self.is_revised, ..Report::default() };
         for entry in self.ledger.start_errand(now, LEASE) {
             self.sequence += 1;
             let id = Origin { incarnation: 1, sequence: self.sequence };

@@ -13,8 +13,8 @@ use socket2::Socket;
 
 use super::{Service, watch};
 use crate::flow::{Call, Flow, FlowId, Path};
+use crate::now;
 use crate::plan::{BACKLOG, DoorId, Plan};
-use crate::{now, unix_time_us};
 
 /// After this many, a door waits until the others have had their turn.
 const READS_PER_TURN: usize = 16;
@@ -32,20 +32,26 @@ impl Service {
                 tracing::error!("can't watch {} of {}: {error}", door.port, door.host);
             }
             // This has its names looked up before the first connection comes.
-            plan.target(door);
+            self.places.may_take_modbus(&plan.plant, door.address());
         }
         for Flow { call, .. } in self.flows.values_mut() {
             let right = plan.right(call.door, call.caller.ip());
-            let is_same = |(device, _): &(&Arc<crate::plan::Device>, _)| {
-                device.cell == call.device.cell && plan.target(call.door) == Some(call.target)
-            };
-            let right = right.filter(is_same);
+            let right = right.filter(|(device, _)| device.cell == call.device.cell);
             right.inspect(|it| call.device = it.0.clone());
             call.until_us = right.map_or(i64::MIN, |(_, until_us)| until_us);
         }
         self.plan = plan;
-        self.close_where(CloseCause::Denied, |_, call| unix_time_us() >= call.until_us);
+        let time_us = (self.surroundings.time)().0;
+        self.close_where(CloseCause::Denied, |it, call| {
+            time_us >= call.until_us || !it.has_way(call)
+        });
         self.follow_addresses();
+    }
+
+    /// Whether a new call would go where this one does.
+    pub(super) fn has_way(&self, call: &Call) -> bool {
+        let way = self.plan.way(&self.places, (call.door, &call.device), call.caller);
+        way == Some((call.path.address, call.target))
     }
 
     pub(super) fn follow_addresses(&mut self) {
@@ -115,12 +121,12 @@ impl Service {
 
     fn judge(&mut self, door: DoorId, caller: SocketAddr) -> Result<Call, Obstacle> {
         let right = self.plan.right(door, caller.ip());
-        let (device, until_us) =
-            right.filter(|it| unix_time_us() < it.1).ok_or(Obstacle::Denied)?;
-        let target =
-            self.plan.target(door).filter(|_| self.addresses.state(device.floating).is_held());
-        let (target, path) =
-            target.zip(Path::to(device, &self.surroundings)).ok_or(Obstacle::NoWay)?;
+        let time_us = (self.surroundings.time)().0;
+        let (device, until_us) = right.filter(|it| time_us < it.1).ok_or(Obstacle::Denied)?;
+        let way = self.plan.way(&self.places, (door, device), caller);
+        let is_held = self.addresses.state(device.floating).is_held();
+        let (place, target) = way.filter(|_| is_held).ok_or(Obstacle::NoWay)?;
+        let path = Path::to(place, &self.surroundings).ok_or(Obstacle::NoWay)?;
         let call = Call { door, caller, target, device: device.clone(), until_us, path };
         self.limits.admit(now(), caller.ip()).then_some(call).ok_or(Obstacle::TooMany)
     }

@@ -22,12 +22,14 @@ use crate::flow::{CALLED, Call, Flow, FlowId};
 use crate::ledger::Ledger;
 use crate::limits::Limits;
 use crate::pace::Pace;
+use crate::places::Places;
 use crate::plan::{DoorId, Plan};
 use crate::remains::Remains;
 use crate::{Surroundings, now};
 
 const NICENESS: i32 = 10;
-/// How often each connection is looked at, for the ends that no socket reports.
+/// How often each connection is looked at, for the ends that no socket reports, and each chain
+/// for a device's new address.
 const SWEEP_GAP: Duration = Duration::from_millis(250);
 /// How often the kernel is asked for a connection's last packets.
 const REMAINS_GAP: Duration = Duration::from_millis(10);
@@ -51,6 +53,7 @@ struct Service {
     poll: Poll,
     mailbox: Mailbox,
     plan: Plan,
+    places: Places,
     /// Doors and connections are numbered together, and the number is their sockets' token.
     last_number: usize,
     doors: BTreeMap<usize, DoorId>,
@@ -77,6 +80,7 @@ pub(crate) fn start(surroundings: Surroundings) -> io::Result<Mailbox> {
         poll,
         mailbox: mailbox.clone(),
         plan: Plan::default(),
+        places: Places::default(),
         last_number: 0,
         doors: BTreeMap::new(),
         flows: BTreeMap::new(),
@@ -123,6 +127,9 @@ impl Service {
                 sweep_at = now() + SWEEP_GAP;
                 self.ready.extend(self.flows.keys());
                 self.limits.tidy(now());
+                for cell in self.plan.named.keys() {
+                    self.ledgers.entry(cell.clone()).or_default().wants_report = true;
+                }
             }
             for number in std::mem::take(&mut self.ready) {
                 self.serve(number, &mut buffer);
@@ -131,7 +138,8 @@ impl Service {
             if stopping.is_some() && self.ledgers.is_empty() {
                 return;
             }
-            let wake_at = if self.flows.is_empty() { due_at } else { due_at.min(sweep_at) };
+            let is_idle = self.flows.is_empty() && self.plan.named.is_empty();
+            let wake_at = if is_idle { due_at } else { due_at.min(sweep_at) };
             let wait = if self.ready.is_empty() { wake_at.since(now()) } else { Duration::ZERO };
             // Only a signal makes this fail.
             _ = self.poll.poll(&mut events, Some(wait.min(Duration::from_secs(3600))));
@@ -141,7 +149,7 @@ impl Service {
 
     fn serve(&mut self, number: usize, buffer: &mut [u8]) {
         if let Some(flow) = self.flows.get(&number) {
-            match flow.check(now()) {
+            match flow.check(self.surroundings.now()) {
                 Ok(()) => self.paces.entry(flow.call.device.floating).or_default().push(number),
                 Err(cause) => self.close(number, cause),
             }
@@ -156,8 +164,8 @@ impl Service {
         for pace in paces.values_mut() {
             while let Some(id) = pace.pop(began) {
                 let Some(flow) = self.flows.get_mut(&id) else { continue };
-                let (before, progress) = (flow.bytes_moved(), flow.advance(now(), buffer));
-                pace.charge(began, flow.bytes_moved() - before, flow.call.device.mbit_s);
+                let progress = flow.advance(self.surroundings.now(), buffer);
+                pace.charge(began, flow.take_wire_bytes(), flow.call.device.mbit_s);
                 match progress {
                     Ok(true) => pace.push(id),
                     Ok(false) => {}
@@ -181,6 +189,7 @@ impl Service {
                     entries: ledger.start_errand(now, lease),
                     lease_ms: lease.as_millis() as u32,
                     revision: self.plan.revision,
+                    named: self.plan.named.get(cell).cloned().unwrap_or_default(),
                     reply_to: self.mailbox.clone(),
                 }),
             }
@@ -193,6 +202,10 @@ impl Service {
             self.close_where(CloseCause::Stopped, |_, call| call.device.cell == cell);
             return drop(self.ledgers.remove(cell));
         };
+        // This comes before the leases, since a connection may have been let in by an older address.
+        if report.places.iter().filter(|(it, place)| self.places.learn(it, *place)).count() > 0 {
+            self.close_where(CloseCause::Stopped, |it, call| !it.has_way(call));
+        }
         let ledger = self.ledgers.get_mut(cell).expect("it outlasts its errand");
         for (id, from) in ledger.handle_report(&report) {
             let expires = from + self.plan.lease();

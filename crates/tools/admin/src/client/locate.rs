@@ -53,21 +53,6 @@ impl Client {
         overview
     }
 
-    /// Each cell of `node` that might not go on taking its writes without it, with the reason.
-    pub fn objections_to_stop(&self, node: &str) -> Vec<(String, String)> {
-        let (reports, mut placed) = (self.reports(), Plant::clone(&self.plant));
-        // These files may be from before a move, or from before the node got a cell.
-        self.roster(&reports).locate(&mut placed);
-        let mut objections =
-            Overview::new(&placed, &reports).objections_to_stop(&placed, &reports, node);
-        let running = reports.get(node).into_iter().flatten().flat_map(|it| &it.snapshot.cells);
-        let unknown =
-            running.filter(|it| !placed.cell(&it.name).is_some_and(|it| it.has_node(node)));
-        let why = format!("these files don't have it on {node}, so get the present ones");
-        objections.extend(unknown.map(|cell| (cell.name.clone(), why.clone())));
-        objections
-    }
-
     /// The plant with its cells where they are, and its removed cells.
     fn place(&self, reports: &Reports) -> (Plant, Vec<Cell>) {
         let (mut roster, mut placed) = (self.own_roster(), Plant::clone(&self.plant));
@@ -109,7 +94,7 @@ impl Client {
     }
 
     /// What the key folder and the nodes that gave `reports` know together.
-    fn roster(&self, reports: &Reports) -> Roster {
+    pub(super) fn roster(&self, reports: &Reports) -> Roster {
         let running = reports.iter().filter(|(_, report)| report.is_ok()).map(|(node, _)| &**node);
         let mut roster = self.own_roster();
         self.rosters(running).into_values().flatten().for_each(|theirs| roster.learn_from(theirs));

@@ -8,6 +8,7 @@ mod http;
 mod locate;
 mod revisions;
 mod search;
+mod stops;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};

@@ -9,6 +9,9 @@ use super::views::{Delivery, Views};
 use super::{Overview, Reports};
 use crate::{CellSnapshot, FenceMode, Report, Snapshot, Strain};
 
+/// How many samples of 2 s a node must have run, so that their being calm says something.
+const SAMPLES_MIN: u32 = 5;
+
 /// One of the two nodes that would be left to a cell.
 #[derive(Clone, Copy)]
 struct Remaining<'a> {
@@ -34,7 +37,9 @@ impl Overview {
                 .map_or(Ok(()), |(one, other)| Err(format!("{one}, and {other}")))?;
             check_floating_addresses(&views, remaining)?;
             remaining.iter().try_for_each(|it| check_pace(it.report))?;
-            remaining.iter().try_for_each(|it| self.check_capacity(&it.node.name, node))
+            remaining.iter().try_for_each(|it| self.check_capacity(&it.node.name, node))?;
+            let new = remaining.iter().find(|it| it.report.started_at.are_within(SAMPLES_MIN));
+            new.map_or(Ok(()), |it| Err(format!("{} has only just started", it.node.name)))
         };
         let cells = plant.cells_of(node);
         cells.filter_map(|cell| Some((cell.name.clone(), objection(cell).err()?))).collect()
@@ -66,7 +71,11 @@ fn remaining<'a>(
 }
 
 fn check_quorum(views: &Views<'_>, [one, other]: [Remaining<'_>; 2]) -> Result<(), String> {
-    for (Remaining { node, view, .. }, peer) in [(one, &other.node.name), (other, &one.node.name)] {
+    for (Remaining { report, node, view }, peer) in
+        [(one, &other.node.name), (other, &one.node.name)]
+    {
+        let keeps_losing = report.is_lossy_to(peer)
+            && report.link_troubled_at.get(peer).is_some_and(|it| it.may_recur());
         let state = match view.status.phase {
             _ if node.leaving => "is stopping",
             Phase::Halted => "has halted",
@@ -74,6 +83,8 @@ fn check_quorum(views: &Views<'_>, [one, other]: [Remaining<'_>; 2]) -> Result<(
             _ if view.released => "has released the cell",
             _ if view.is_stalled() => "has a stalled disk",
             _ if view.status.silent.contains(peer) => &format!("doesn't hear {peer}"),
+            _ if view.status.slow_links.contains(peer) => &format!("has a slow link to {peer}"),
+            _ if keeps_losing => &format!("keeps losing packets to {peer}"),
             _ if !view.status.writable => "takes no writes",
             Phase::Active => continue,
         };
@@ -87,8 +98,10 @@ fn check_quorum(views: &Views<'_>, [one, other]: [Remaining<'_>; 2]) -> Result<(
 /// Every write would wait for both nodes. Headroom leaves out the time that a node has lost.
 fn check_pace(report: &Report) -> Result<(), String> {
     let trouble = match report.recent_lost_time.worst() {
-        _ if !report.strained_at.go_on() && !report.flushed_slowly_at.go_on() => return Ok(()),
-        _ if !report.strained_at.go_on() => "flushes too slowly",
+        _ if !report.strained_at.may_recur() && !report.flushed_slowly_at.may_recur() => {
+            return Ok(());
+        }
+        _ if !report.strained_at.may_recur() => "flushes too slowly",
         Strain::Paused => "keeps being paused",
         Strain::Starved => "is being kept off its cores",
         Strain::Full => "is full",

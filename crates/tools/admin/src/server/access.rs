@@ -10,7 +10,6 @@ use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use jiff::Timestamp;
 use qgate_audit::search::Tallies;
 use qgate_config::keys::{Token, TokenRole};
 use qgate_config::{Cell, Plant, Role};
@@ -85,7 +84,7 @@ impl Presented {
                 .identity()
                 .access
                 .find(presented)
-                .is_some_and(|it| it.is_valid_at(Timestamp::now()))
+                .is_some_and(|it| it.is_valid_at(shared.backend.time()))
         };
         let is_still_valid = || self.token.borrow().as_ref().is_none_or(is_valid);
         while is_still_valid()
@@ -184,7 +183,7 @@ pub(super) async fn authorise(
             shared.sign_ins.refuse(connection.from, "an unknown token".into());
             return unauthorised(NEEDS_TOKEN);
         }
-        (_, Some(Some(token))) if !token.is_valid_at(Timestamp::now()) => {
+        (_, Some(Some(token))) if !token.is_valid_at(shared.backend.time()) => {
             let state = if token.revoked { "revoked" } else { "expired" };
             shared.sign_ins.refuse(connection.from, format!("the {state} token of {}", token.name));
             return unauthorised(&format!("this token is {state}"));

@@ -15,7 +15,7 @@ use crate::Standing;
 /// How long another node's word holds. A revocation reaches a node that is cut off so much later.
 const WORD_LIFE: Duration = Duration::from_secs(30);
 /// How many of the plant's other nodes are asked while no peer is connected.
-const STRANGERS_MAX: usize = 12;
+pub(super) const STRANGERS_MAX: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Currency {

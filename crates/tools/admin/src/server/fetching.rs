@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qgate_config::revision::{Revision, RevisionError, RevisionId};
+use qgate_config::revision::{Backing, Revision, RevisionError, RevisionId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -33,6 +33,8 @@ struct Fetcher<'a> {
     /// By the node that had it, since another may have the steps that this one lacks.
     refused: HashMap<(RevisionId, String), Instant>,
     asked_all_at: Instant,
+    /// Those that the node's own chains go by.
+    logged: BTreeSet<RevisionId>,
 }
 
 /// Keeps the node as new as the plant, for as long as it is polled.
@@ -95,7 +97,12 @@ async fn make_visits(shared: &Shared) {
 
 impl<'a> Fetcher<'a> {
     fn new(shared: &'a Shared) -> Self {
-        Self { shared, refused: HashMap::new(), asked_all_at: Instant::now() }
+        Self {
+            shared,
+            refused: HashMap::new(),
+            asked_all_at: Instant::now(),
+            logged: BTreeSet::new(),
+        }
     }
 
     /// A node that no peer answers goes by what it has, or nobody could release its cells.
@@ -122,6 +129,10 @@ impl<'a> Fetcher<'a> {
         let asks_all = self.asked_all_at.elapsed() >= HEED_GAP || !self.shared.currency.is_shown();
         if asks_all {
             self.asked_all_at = Instant::now();
+        }
+        let logged = own.cells.iter().filter_map(|cell| cell.status.revision).map(id_of).collect();
+        if self.logged != logged {
+            (self.logged, self.refused) = (logged, HashMap::new());
         }
         for peer in own.peers.iter().filter(|it| it.plant_differs || asks_all && it.connected) {
             // A removed cell keeps its nodes in touch, but is no reason to share a trial.
@@ -205,15 +216,20 @@ impl<'a> Fetcher<'a> {
         if !is_peer && !revision.is_plant_wide() {
             return Ok(());
         }
-        let mut steps = Vec::new();
-        let checked =
-            revision.check(revision.plant_id(), *runs, self.shared.identity().access.named());
+        let (identity, backend) = (self.shared.identity(), &self.shared.backend);
+        let (plant, tokens) = (revision.plant_id(), identity.access.named());
+        let (mut steps, alone) = (Vec::new(), Backing::NoneAt(backend.time()));
+        let checked = revision.check(plant, *runs, tokens, alone);
         if matches!(checked, Err(RevisionError::UnknownSigner(_) | RevisionError::EndedSigner(_))) {
             for step in revision.steps_among(&dialer.revisions(node).await?) {
                 steps.extend(dialer.revision(node, step).await.map(Revision::without_documents));
             }
         }
-        let offer = Offer { revision, steps, intent };
+        let newest = backend.newest_revision();
+        let is_witnessed = checked.is_err()
+            && revision.check_line(plant, newest.as_deref(), tokens, &steps, alone).is_err()
+            && (self.logged.contains(&id) || is_named_by_two(self.shared, id).await);
+        let offer = Offer { revision, steps, intent, is_witnessed };
         match call(&self.shared.backend, |backend| backend.consider(offer)).await {
             Ok(_) if intent == Intent::Heed => {}
             Ok(_) => (*runs, self.refused) = (Some(id), HashMap::new()),
@@ -224,4 +240,15 @@ impl<'a> Fetcher<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether two other nodes have taken a revision. One machine may have been given any by hand.
+async fn is_named_by_two(shared: &Shared, id: RevisionId) -> bool {
+    let identity = shared.identity();
+    let (plant, own, dialer) =
+        (&identity.plant, &identity.node.name, identity.dialer.for_a_visit());
+    let others = plant.nodes.iter().filter(|it| it.name != *own).take(currency::STRANGERS_MAX);
+    let nodes = BTreeSet::from_iter(plant.peers_of(own).chain(others).map(|it| &*it.name));
+    let answers = dialer.get_all::<Standing>(nodes.into_iter(), "/api/node/standing").await;
+    Standing::witnessed(answers.values().flatten()).contains(&id)
 }

@@ -20,6 +20,7 @@ mod routes;
 mod search;
 mod shared;
 mod sign_ins;
+mod stops;
 mod survey;
 mod unread;
 
@@ -29,7 +30,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use qgate_config::Plant;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::Backend;
 pub use connections::CONNECTIONS_MAX;
@@ -37,6 +38,7 @@ use identity::Identity;
 pub use identity::{NodeKeys, StartError};
 use monitor::Monitor;
 use shared::Shared;
+pub(crate) use stops::StopRequest;
 
 /// A tenth of the event loop's share of a busy core: enough to answer health checks during a flood.
 const NICE_HTTP: i32 = 10;
@@ -50,11 +52,19 @@ pub struct Server {
     // Closing this channel stops the thread.
     identity: Option<watch::Sender<Arc<Identity>>>,
     thread: Option<JoinHandle<()>>,
+    further_ports: mpsc::UnboundedSender<TcpListener>,
     node: String,
 }
 
 /// A plant file and its keys, which a [`Server`] can take up without fail.
 pub struct Reload(Identity);
+
+impl Reload {
+    /// Fails if no server could run on these.
+    pub fn new(plant: Arc<Plant>, node: &str, keys: NodeKeys) -> Result<Self, StartError> {
+        Identity::new(plant, node, keys).map(Self)
+    }
+}
 
 impl Server {
     /// Opens `node`'s admin port.
@@ -67,15 +77,27 @@ impl Server {
         let identity = Identity::new(plant, node, keys)?;
         let address = identity.node.listen_address(identity.node.admin_port);
         let (sender, identity) = watch::channel(Arc::new(identity));
-        let thread =
-            spawn(address, identity, backend).map_err(|cause| StartError::Open(address, cause))?;
-        Ok(Self { identity: Some(sender), thread: Some(thread), node: node.to_owned() })
+        let (further_ports, ports) = mpsc::unbounded_channel();
+        let thread = spawn(address, ports, identity, backend)
+            .map_err(|cause| StartError::Open(address, cause))?;
+        Ok(Self {
+            identity: Some(sender),
+            thread: Some(thread),
+            further_ports,
+            node: node.to_owned(),
+        })
     }
 
     /// Makes ready for a changed plant file or changed keys, and changes nothing yet. This doesn't
     /// belong on the event loop.
     pub fn prepare(&self, plant: Arc<Plant>, keys: NodeKeys) -> Result<Reload, StartError> {
-        Ok(Reload(Identity::new(plant, &self.node, keys)?))
+        Reload::new(plant, &self.node, keys)
+    }
+
+    /// Answers on another port as well.
+    pub fn serve_too(&self, socket: TcpListener) -> io::Result<()> {
+        socket.set_nonblocking(true)?;
+        self.further_ports.send(socket).map_err(io::Error::other)
     }
 
     /// Takes up a changed plant file or changed keys, except for the port's own address.
@@ -96,6 +118,7 @@ impl Drop for Server {
 
 fn spawn(
     address: SocketAddr,
+    mut further_ports: mpsc::UnboundedReceiver<TcpListener>,
     mut identity: watch::Receiver<Arc<Identity>>,
     backend: Arc<dyn Backend>,
 ) -> io::Result<JoinHandle<()>> {
@@ -114,6 +137,7 @@ fn spawn(
         survey: survey::Survey::default(),
         counter: counts::Counter::default(),
         currency: currency::Currency::default(),
+        reservations: stops::Reservations::default(),
         rooms: audit::Rooms::new(),
         tags: Arc::default(),
         is_starting: watch::Sender::new(true),
@@ -121,8 +145,17 @@ fn spawn(
     });
     thread::Builder::new().name("admin".into()).spawn(move || {
         qgate_priority::lower(NICE_HTTP);
+        let serve_further = async {
+            while let Some(socket) = further_ports.recv().await {
+                match tokio::net::TcpListener::from_std(socket) {
+                    Ok(socket) => drop(tokio::spawn(listener::serve(socket, shared.clone()))),
+                    Err(error) => tracing::error!("can't answer on the new admin port: {error}"),
+                }
+            }
+        };
         runtime.block_on(async {
             tokio::select! {
+                () = serve_further => {}
                 () = listener::serve(socket, shared.clone()) => {}
                 () = shared.monitor.keep_trends() => {}
                 () = fetching::keep_up(&shared) => {}

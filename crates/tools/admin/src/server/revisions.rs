@@ -7,7 +7,6 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use jiff::Timestamp;
 use qgate_cell::RevisionRef;
 use qgate_config::PublicKey;
 use qgate_config::revision::{Heading, Revision, RevisionError, RevisionId};
@@ -27,7 +26,7 @@ pub(super) struct OfferQuery {
 
 pub(super) async fn standing(State(shared): Node) -> Result<Json<Standing>, Refusal> {
     let (own, identity) = (shared.monitor.snapshot().await?, shared.identity());
-    let valid = identity.access.named().iter().filter(|it| it.is_valid_at(Timestamp::now()));
+    let valid = identity.access.named().iter().filter(|it| it.is_valid_at(shared.backend.time()));
     let signers = valid.filter_map(|token| Some(PublicKey { key: token.key()?, retired: false }));
     let signers = signers.collect();
     let chains =
@@ -65,7 +64,7 @@ pub(super) async fn offer(
         let refused = |error: RevisionError| BackendError::Refused(error.to_string());
         let (revision, steps) = Revision::unpack_line(&packed).map_err(refused)?;
         let intent = if rehearsal { Intent::Rehearse } else { Intent::Run };
-        let offer = Offer { revision: Arc::new(revision), steps, intent };
+        let offer = Offer { revision: Arc::new(revision), steps, intent, is_witnessed: false };
         let taken = backend.consider(offer)?;
         if !rehearsal {
             backend.confirm_revision()?;

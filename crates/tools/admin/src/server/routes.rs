@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::access::{Caller, authorise};
 use super::refusal::Refusal;
 use super::shared::{Node, Shared};
-use super::{audit, console, monitor, orders, remarks, revisions, search};
+use super::{audit, console, monitor, orders, remarks, revisions, search, stops};
 use crate::{Activity, CellSnapshot, Load, Report, metrics};
 
 /// A scrape goes without the peers' loads rather than time out.
@@ -49,6 +49,7 @@ pub(super) fn router(shared: Arc<Shared>) -> Router {
         .route("/api/node/members/{cell}", get(orders::logged_members))
         .route("/api/node/honoured", get(honoured))
         .route("/api/node/standing", get(revisions::standing))
+        .route("/api/node/stop", post(stops::reserve).layer(DefaultBodyLimit::max(64 << 10)))
         .route("/api/plant", get(console::plant))
         .route("/api/cell/{cell}", get(console::cell))
         .route("/api/caller", get(caller))

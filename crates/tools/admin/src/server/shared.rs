@@ -12,6 +12,7 @@ use super::currency::Currency;
 use super::identity::Identity;
 use super::monitor::Monitor;
 use super::sign_ins::RefusedSignIns;
+use super::stops::Reservations;
 use super::survey::{Survey, Surveyed};
 use crate::Backend;
 
@@ -25,6 +26,7 @@ pub(super) struct Shared {
     pub(super) survey: Survey,
     pub(super) counter: Counter,
     pub(super) currency: Currency,
+    pub(super) reservations: Reservations,
     pub(super) rooms: Rooms,
     pub(super) tags: Arc<TagCache>,
     /// Whether the node has yet to ask its peers for a revocation that it missed while it was down.

@@ -161,6 +161,7 @@ pub(crate) fn healthy(plant: &Plant, node: &str) -> Snapshot {
             awaits_third_node: false,
             keeps_stalling: false,
             is_distant: false,
+            slow_links: Vec::new(),
             unreached: Vec::new(),
             counters: Counters::default(),
         },

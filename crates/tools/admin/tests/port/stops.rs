@@ -56,12 +56,13 @@ fn a_node_can_stop_only_if_the_other_two_would_take_its_cells_writes() {
     let mut rig = Rig::start();
     let well: Edit = |_| {};
     let cut: Edit = |it| it.cells[0].controllers[0].path = Path::Cut;
-    let cases: [([Edit; 2], &str); 10] = [
+    let cases: [([Edit; 2], &str); 11] = [
         ([well, well], ""),
         ([|it| it.leaving = true, well], "b is stopping"),
         ([well, |it| it.cells[0].status.phase = Phase::Recovering], "c is catching up"),
         ([well, |it| it.cells[0].flushing_ms = 5_000], "c has a stalled disk"),
         ([|it| it.cells[0].status.silent = vec!["c".into()], well], "b doesn't hear c"),
+        ([well, |it| it.cells[0].status.slow_links = vec!["b".into()]], "c has a slow link to b"),
         ([|it| _ = it.cells.remove(0), well], "b lacks the cell"),
         ([cut, well], ""),
         ([cut, cut], "b doesn't reach oven, and c doesn't reach oven"),
@@ -90,6 +91,15 @@ fn nor_while_one_of_them_is_starved_of_cores() {
         it.lost_time.starved_ms += 25
     });
     await_objection(&rig, "");
+}
+
+#[test]
+fn nor_while_their_link_keeps_losing_packets() {
+    let rig = Rig::start();
+    set(&rig, 10, [|_| {}; 2]);
+    await_objection_while(&rig, "b keeps losing packets to c", |it| {
+        it.peers.iter_mut().for_each(|peer| peer.packets.lost += 5);
+    });
 }
 
 #[test]

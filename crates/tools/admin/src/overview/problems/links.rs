@@ -5,11 +5,6 @@ use crate::overview::Health::Warning;
 use crate::overview::{Reports, Views};
 use crate::{Moments, PeerSnapshot, Report};
 
-/// A link is lossy if it has lost this many packets in a minute, which is more than a short cut costs.
-const LOST_MIN: u64 = 50;
-/// They must also be at least one in this many.
-const SENT_PER_LOST_MAX: u64 = 2_000;
-
 /// The title and the advice for one kind of trouble, if a node's link to this peer has it.
 type Check = fn(&Report, &PeerSnapshot) -> Option<(String, &'static str)>;
 
@@ -60,10 +55,10 @@ fn broken(_: &Report, peer: &PeerSnapshot) -> Option<(String, &'static str)> {
 }
 
 fn lossy(report: &Report, peer: &PeerSnapshot) -> Option<(String, &'static str)> {
-    let packets = report.recent_packets.get(&peer.name)?;
     let advice = "Check the cables and switch ports between the nodes named here. If only one is \
                   named, check its own.";
-    (packets.lost >= LOST_MIN.max(packets.sent / SENT_PER_LOST_MAX))
+    report
+        .is_lossy_to(&peer.name)
         .then(|| ("Packets lost between nodes in the last minute".into(), advice))
 }
 
