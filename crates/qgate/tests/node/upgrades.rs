@@ -79,7 +79,8 @@ impl Office {
         let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
         let names = Vec::from_iter((0..3).map(|node| self.name(node)));
         let script = script.replace("h1-a h1-b h1-c", &names.join(" "));
-        let script = format!("ssh() {{ echo \"ssh $*\"; read -r _; }}\n{script}");
+        let script =
+            format!("ssh() {{ echo \"ssh $*\"; [ $2 = apt-get ] || read -r _; }}\n{script}");
         let programs = Path::new(QGATE).parent().unwrap().display();
         let mut shell = Command::new("sh");
         shell.args(["-c", &script]).current_dir(&self.folder);
