@@ -330,14 +330,18 @@ impl<'a> Record<'a> {
             OBSERVED => Self::Observed(Observed::decode(reader)?),
             _ => return Err(DecodeError::Invalid("kind")),
         };
-        if let Some(level) = level::raised_by(&record).filter(|&it| it > level::newest()) {
-            return Err(DecodeError::Newer(level));
-        }
-        #[cfg(feature = "earlier-level")]
-        if record.version() > level::newest() {
-            return Err(DecodeError::Invalid("kind"));
-        }
+        record.check_level()?;
         if reader.0.is_empty() { Ok(record) } else { Err(DecodeError::Surplus) }
+    }
+
+    #[inline]
+    fn check_level(&self) -> Result<(), DecodeError> {
+        match level::raised_by(self) {
+            Some(level) if level > level::newest() => Err(DecodeError::Newer(level)),
+            #[cfg(feature = "earlier-level")]
+            _ if self.version() > level::newest() => Err(DecodeError::Invalid("kind")),
+            _ => Ok(()),
+        }
     }
 
     /// Appends the body to `out`.
