@@ -17,4 +17,5 @@ The finder proposed to keep the linger from the first write on, at one call for 
 The case `killed_leaders_write_outlives_its_fence`. `a_killed_node_s_connection_is_closed_in_the_ordinary_way` still passes.
 
 ## Cost
-Three short system calls for a write that is alone on its connection, and for each request on a line without ids. A kill with a write under way resets the device.
+Three short system calls, at most four times a second for each connection. The first version paid them for each write, which the main job can't afford.
+So a kill resets a device that has a write under way, or has had two within 250 ms and has answered nothing since those were over.

@@ -35,6 +35,8 @@ pub(crate) const PRIORITY_INTERACTIVE: u32 = 6;
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(8);
 /// A device on Linux delays its acknowledgement of a FIN by 40 ms and a tick.
 const CLOSE_TIME: Duration = Duration::from_millis(50);
+/// To end a guard and begin the next takes three calls, which a busy line must not pay for each write.
+const UNGUARDING_GAP: Duration = Duration::from_millis(250);
 /// How long a device's program gets to close its half of a connection.
 const PARTING_TIME: Duration = Duration::from_secs(1);
 const DIALLED: &str = "a line uses only the sockets that it has dialled";
@@ -85,6 +87,8 @@ struct Open {
     is_established: bool,
     is_silenced: bool,
     at_death: AtDeath,
+    /// No guard ends sooner.
+    guarded_until: Instant,
 }
 
 /// What the kernel does with a socket if its process dies.
@@ -103,13 +107,14 @@ impl Open {
         }
     }
 
-    /// A reset ends some devices' servers, so it's called off as soon as nothing can be repeated.
-    fn end_guard(&mut self) {
+    /// A reset ends some devices' servers, so it's called off once nothing can be repeated.
+    fn end_guard(&mut self, now: Instant) {
         if self.at_death == AtDeath::ResetUntilAcknowledged
+            && now >= self.guarded_until
             && sys::unacknowledged_bytes(&self.stream) == 0
         {
             SockRef::from(&self.stream).set_linger(None).expect(HAS_OPTION);
-            self.at_death = AtDeath::Close;
+            (self.at_death, self.guarded_until) = (AtDeath::Close, now + UNGUARDING_GAP);
         }
     }
 }
@@ -294,6 +299,7 @@ impl TcpSockets {
             is_established: false,
             is_silenced: false,
             at_death: AtDeath::Close,
+            guarded_until: Instant::default(),
         });
         Ok(())
     }
@@ -460,12 +466,12 @@ impl Sockets for TcpSockets {
         Some(busy.saturating_sub(tick)..busy + tick)
     }
 
-    fn receive(&mut self, _: Instant, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
+    fn receive(&mut self, now: Instant, id: SocketId, input: &mut Vec<u8>) -> io::Result<usize> {
         let Open { stream, traffic, .. } = self.get_mut(id);
         let len = rustix::net::recv(&*stream, spare_capacity(input), RecvFlags::empty())?.0;
         traffic.received += len as u64;
         self.may_close_first |= len == 0;
-        self.get_mut(id).end_guard();
+        self.get_mut(id).end_guard(now);
         Ok(len)
     }
 
@@ -479,6 +485,8 @@ impl Sockets for TcpSockets {
     }
 
     fn tend(&mut self, id: SocketId) -> Option<Duration> {
+        let now = self.now();
+        self.get_mut(id).end_guard(now);
         let Open { stream, keepalives, .. } = self.get_mut(id);
         let info = sys::tcp_info(&*stream);
         keepalives.tend(&info, || ask_for_acknowledgement(stream, &info))
