@@ -47,9 +47,8 @@ impl HistoryServices {
 
     /// Serves a peer's connection until it ends, on the caller's thread.
     pub(crate) fn serve(&self, peer: &str, stream: Inbound) {
-        let (socket, trusted) = (stream.sock.try_clone(), Trusted::new(stream, peer, &self.setup));
-        if let Ok(paced) = socket.and_then(|socket| Paced::new(trusted, socket)) {
-            self.services.serve(peer, paced);
+        if let Ok(socket) = stream.sock.try_clone() {
+            self.services.serve(peer, Paced::new(Trusted::new(stream, peer, &self.setup), socket));
         }
     }
 
