@@ -30,6 +30,10 @@ That sample also includes the peer's wait for its next beat, which is up to 5 ms
 | One slow sample on both links keeps work away | The lead comes home after 250 ms, and the verdict takes 640. |
 | Samples from a peer that says it's full don't count | The delay may be that peer's, and it has no room for more work. |
 
+A packet that only answers such a timing leaves the next beat where it was. When it took the beat's place, a simulated write met an older lease in 3 of 61 seeds, and its line then took 500 ms to call it lost. The earlier code does that too, in up to 7 of 40 seeds, if the write comes 4 ms later.
+
+On real nodes the lead then swung between the two near nodes every few seconds, which the simulator's even delay had hidden. We guessed at lost packets and at the load. But a distant node keeps losing its leader for a moment, and the other follower offered to bridge it. A slow node now asks for no bridge, and four runs had no such move.
+
 ## One rule
 `Consensus::slowness` has the three causes, and placement sees only `Health::is_slow`. That is the field which said "keeps stalling", so a leader of 0.7.0 moves a distant node's addresses too.
 

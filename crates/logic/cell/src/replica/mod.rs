@@ -511,8 +511,10 @@ impl Replica {
             Connectivity::Both
         };
         // A node that has just come back may lack its leader only because that link is slower to open.
+        // A slow one keeps losing it, whichever node leads.
+        let is_stranded = |third: &Status| !third.health.has_leader && !third.health.is_slow;
         let third_is_stranded = links[third(peer)].alive_for(now) >= CONNECT_TIME
-            && self.consensus.known(third(peer)).is_some_and(|third| !third.health.has_leader);
+            && self.consensus.known(third(peer)).is_some_and(is_stranded);
         let controllers = self.gate.controllers();
         Health {
             rank: self.consensus.rank(),

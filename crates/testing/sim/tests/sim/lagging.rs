@@ -162,6 +162,20 @@ fn the_other_two_carry_the_cell_while_a_node_is_far_away() {
 }
 
 #[test]
+fn a_distant_node_that_keeps_losing_its_leader_moves_no_lead() {
+    let mut world = plant(Settings::default(), 0);
+    world.inject(Fault::Delay(A, ms(35)), FOR_GOOD);
+    world.run_for(ms(3_000));
+    let before = term(&world);
+    for _ in 0..5 {
+        world.inject(Fault::HoldLink(world.leader(0).unwrap(), A), ms(100));
+        world.run_for(ms(1_000));
+    }
+    assert_eq!(term(&world), before);
+    passes(world);
+}
+
+#[test]
 fn a_distant_node_that_restarts_gets_no_lead() {
     let mut world = plant(Settings::default(), 0);
     world.inject(Fault::Kill(A, Moment::Now), ms(500));
