@@ -53,8 +53,20 @@ An interlock that is there from the chain's beginning has no such step, or an el
 ## Exception 5
 It no longer confirms a setpoint. Logging the answer that follows it would keep such devices working, but needs a new record. Modbus reserves that exception for programming commands, so we took the plain rule.
 
+## What was measured
+All of this ran on a crowded machine.
+
+| what | result |
+| --- | --- |
+| The 17 reported cases, and both on healthy use | All pass. |
+| 14 campaign seeds of 30 s on four cells, with TLS, UDP, kept connections and planned stops | 243 faults and 5,702 starts, with no mixed lot. Seven starts of pipelining stations were refused for a later setpoint that was dropped behind them. |
+| `start_needs_its_setpoints.py` | 43 of 43 lots started, and 43 of 53 under faults, with none mixed. |
+| A real 0.7.0 beside this program, in three mixes, with all three upgraded, and after the raise | Lots started by one connection, a panel and a connection for each write. No cut, rejection or kill mixed one. |
+| 9,000 seeds of `--interlocks` | 16,916 starts. Seed 2208 is above, and 12624 found [bug 4241](bugs/4241-dropped-repeat-hides-another-value.md). Seeds 2043 and 11330 broke other promises, and weren't traced. |
+| 1,200 healthy seeds of `recipes.rs` | Each lot started if and only if its setpoints were taken. |
+
 ## What it costs
 - A writer that closes, or uses UDP, must write each setpoint once before every start. That includes a panel that trims one and disconnects.
-- A start by another connection waits for a probe. The prototype measured 2.4 ms instead of 0.8. It is refused if the writer is in `unprobed_hosts`, or answers after three quarters of the deadline, and a Stop behind it waits that long.
+- A start by another connection waits for a probe. Its median was 2.3 to 3.1 ms, where the prototype had measured 0.8 without one. It is refused if the writer is in `unprobed_hosts`, or answers after three quarters of the deadline, and a Stop behind it waits that long.
 - Each start adds a note, and so does each answer to a probe and each close of a setpoint's connection.
 - The code has grown.
