@@ -1,6 +1,7 @@
 """A retrofit whose mixer stations may come to reach past the gate."""
 
 import contextlib
+from collections.abc import Iterator
 from datetime import UTC, datetime
 
 from .case import require, shell, within
@@ -25,6 +26,21 @@ def command(value: int) -> bytes | None:
     with contextlib.suppress(OSError):
         return Station(PLACES["mixer"], FLOOR).ask(write(value), 1)
     return None
+
+
+def introduce() -> None:
+    """Gives the station and the mixer each other's hardware address, so that neither broadcasts."""
+    for host, address, other in ("mixer", PLACES["mixer"][0], FLOOR), (FLOOR, "10.9.0.20", "mixer"):
+        card = shell("cat /sys/class/net/eth0/address", host).strip()
+        shell(f"ip neigh replace {address} lladdr {card} dev eth0", other)
+
+
+@contextlib.contextmanager
+def move_mixer() -> Iterator[None]:
+    """Meanwhile its cable is on the stations' switch."""
+    shell("ip link set mixer-eth0 master front")
+    yield
+    shell("ip link set mixer-eth0 master isolated; bridge link set dev mixer-eth0 isolated on")
 
 
 def now() -> str:

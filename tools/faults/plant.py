@@ -88,6 +88,13 @@ class Plant:
         self.file.write_text(text.replace(old, new))
         return self.qgate("init", FILE).returncode == 0
 
+    def apply(self, reason: str) -> None:
+        """Has the running nodes take the plant file, however often they are too slow for that."""
+        is_taken = within(
+            PATIENCE, lambda: not self.qgate("apply", FILE, "--reason", reason).returncode
+        )
+        require(is_taken, "the nodes took no revision")
+
     def start(self, node: str, data: str = "", under: Iterable[str] = ()) -> None:
         """Its data folder and its diagnostics, NODE.log, are in the plant's folder."""
         run = [os.environ["QGATE"], "run", FILE, "--node", node, "--data", data or node]

@@ -6,8 +6,8 @@ The right result is a report that doesn't call that time guarded. A routine prob
 then, so the case takes four tries. The control leaves the cable there until a node has seen it.
 """
 
-from ..bypass import guarded_retrofit, is_guarded_since, names_a_bypass, now
-from ..case import Expect, require, shell, verdict, within
+from ..bypass import guarded_retrofit, introduce, is_guarded_since, move_mixer, names_a_bypass, now
+from ..case import Expect, require, verdict, within
 from ..modbus import Station, write
 from ..plant import FLOOR, PATIENCE
 from ..retrofit import PLACES
@@ -17,10 +17,7 @@ BUG, EXPECT = 1861, Expect.SOUND
 
 def run(trigger: bool) -> None:
     plant, mixer = guarded_retrofit()
-    card = shell("cat /sys/class/net/eth0/address", "mixer").strip()
-    shell(f"ip neigh replace {PLACES['mixer'][0]} lladdr {card} dev eth0", FLOOR)
-    card = shell("cat /sys/class/net/eth0/address", FLOOR).strip()
-    shell(f"ip neigh replace 10.9.0.20 lladdr {card} dev eth0", "mixer")
+    introduce()
 
     def is_cut() -> bool:
         log = (plant.folder / "a.log").read_text()
@@ -30,11 +27,12 @@ def run(trigger: bool) -> None:
         is_whole = within(PATIENCE, lambda: not is_cut() and is_guarded_since(plant, now()), 1)
         require(is_whole, "a lapse doesn't end")
         start = now()
-        shell("ip link set mixer-eth0 master front")
-        Station(PLACES["mixer"], FLOOR).ask(write(value), 5)
-        require(within(PATIENCE, is_cut), "no path is cut")
-        require(trigger or within(PATIENCE, lambda: names_a_bypass(plant), 1), "status sees none")
-        shell("ip link set mixer-eth0 master isolated; bridge link set dev mixer-eth0 isolated on")
+        with move_mixer():
+            Station(PLACES["mixer"], FLOOR).ask(write(value), 5)
+            require(within(PATIENCE, is_cut), "no path is cut")
+            require(
+                trigger or within(PATIENCE, lambda: names_a_bypass(plant), 1), "status sees none"
+            )
         require(value in mixer.values(), "the write didn't reach the mixer")
         if not within(10, lambda: not is_guarded_since(plant, start), 1):  # noqa: B023
             verdict(True, "a time with a write past the gate is guarded throughout")

@@ -23,9 +23,9 @@ def run(trigger: bool) -> None:
     stage(trigger, lambda plant, leader: plant.signal(leader, SIGTERM))
 
 
-def stage(trigger: bool, disturb: Callable[[Plant, str], None]) -> None:
+def stage(trigger: bool, disturb: Callable[[Plant, str], None], is_stated: bool = True) -> None:
     device = Device(DEVICE)
-    oven = controller(settings="timeout_ms = 5000\nstation_timeout_ms = 10000")
+    oven = controller(settings="timeout_ms = 5000\n" + "station_timeout_ms = 10000" * is_stated)
     plant = Plant(cell(controllers=oven)).start_all()
     leader = plant.leader()
     station = plant.station(max(set(NODES) - {leader}))

@@ -15,9 +15,13 @@ EXPECT = Expect.SOUND
 
 
 def run(trigger: bool) -> None:
+    stage(trigger, "station_timeout_ms = 5000")
+
+
+def stage(trigger: bool, settings: str) -> None:
     Device(DEVICE)
     oven = controller(settings="timeout_ms = 2000\nsettle_ms = 500\nidle_close_ms = 200")
-    plant = Plant(cell(controllers=oven), settings="station_timeout_ms = 5000").start_all()
+    plant = Plant(cell(controllers=oven), settings).start_all()
 
     def are_answered() -> bool:
         station, answers = plant.station(), []
