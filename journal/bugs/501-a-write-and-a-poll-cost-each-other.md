@@ -21,7 +21,7 @@ None. It costs availability only, and earlier fixes of this trade-off moved the 
 ## Test
 `no_election_and_no_loss_when_healthy` bounds the loss at four polls and no write.
 `polls_give_way_before_writes` holds each of those 24 seeds to 1% of the writes.
-An expected failure that searched 64 seeds for such a loss found none once a connection had one ring, and was deleted.
+An expected failure that searched 64 seeds for such a loss found none once a connection had one ring, and was deleted. The loss came back unnoticed, so `slow_disks_cost_a_healthy_cell_no_poll` is restored.
 Two expected failures lose a poll that is read together with its writes, as two disks stall for 20 to 29 ms. Requests that come 0.1 ms apart lost none in 1,000 seeds, and a test demands that of 300.
 
 ## After an outage

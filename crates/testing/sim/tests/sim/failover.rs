@@ -344,6 +344,7 @@ fn leader_that_wakes_before_any_hold_could_end_gets_its_lease_back() {
 
 #[test]
 fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
+    let mut lost = Vec::new();
     for step in 0..80 {
         let pause = ms(38) + us(100 * step);
         assert_eq!(pause_with_a_leased_write(on_loopback(), step, pause)[1], 1);
@@ -353,12 +354,26 @@ fn leader_that_wakes_as_its_lease_lapses_overtakes_no_write() {
         // 44 ms after the pause began, and that word and three probes take up to 1.5 ms.
         let [_, second] = pause_with_a_leased_write(Settings::default(), step, pause);
         assert!(second == 1 || pause > us(42_500), "after {pause:?}");
+        lost.extend((second != 1 && pause <= ms(43)).then_some(pause));
+    }
+    assert!(lost.len() <= 1, "after {lost:?}");
+}
+
+#[test]
+// Open bug 4342.
+#[should_panic(expected = "the later write was lost")]
+fn leader_that_wakes_within_43_ms_costs_no_later_write() {
+    for step in 0..1_000 {
+        let pause = ms(43) - us(step % 50);
+        let [_, second] = pause_with_a_leased_write(Settings::default(), 2 * step, pause);
+        assert!(second == 1, "the later write was lost after {pause:?}");
     }
 }
 
 #[test]
 fn leader_that_wakes_without_its_source_address_costs_no_later_write() {
     let addressed = Settings { source_addresses: true, ..Settings::default() };
+    let mut lost = Vec::new();
     for step in 0..40 {
         let pause = ms(19) + us(500 * step);
         let (history, [_, second]) = pause_between_two_writes(addressed.clone(), 2 * step, pause);
@@ -368,6 +383,20 @@ fn leader_that_wakes_without_its_source_address_costs_no_later_write() {
         let has_successor = before.any(|it| matches!(it.1, Record::Term { term: 2.., .. }));
         let is_amid_election = !has_successor && (us(19_500)..ms(22)).contains(&pause);
         assert!(deliveries(&history, second) == 1 || is_amid_election, "after {pause:?}");
+        lost.extend((deliveries(&history, second) != 1).then_some(pause));
+    }
+    assert!(lost.len() <= 1, "after {lost:?}");
+}
+
+#[test]
+// Open bug 4342.
+#[should_panic(expected = "the later write was lost")]
+fn leader_that_wakes_amid_the_election_costs_no_later_write() {
+    let addressed = Settings { source_addresses: true, ..Settings::default() };
+    for step in 0..1_000 {
+        let pause = ms(19) + us(25 * (step % 120));
+        let [_, second] = pause_with_a_leased_write(addressed.clone(), 2 * step, pause);
+        assert!(second == 1, "the later write was lost after {pause:?}");
     }
 }
 

@@ -3,6 +3,7 @@
 use qgate_cell::Phase;
 use qgate_sim::history::Request;
 use qgate_sim::{Fault, LinkQuality, Moment, NODES, Settings, World, ms};
+use rayon::prelude::*;
 
 use crate::{A, B, C, FOR_GOOD, forwards, on_one_cell, passes, plant};
 
@@ -37,6 +38,18 @@ fn no_election_and_no_loss_when_healthy() {
     assert!(lost.is_empty(), "{lost:?}");
     let lost = losses_when_healthy(slow_plant(), 0);
     assert!(lost.len() < 5 && lost.iter().all(|request| !request.is_write), "{lost:?}");
+}
+
+#[test]
+// Open bug 501.
+#[should_panic(expected = "a poll was lost")]
+fn slow_disks_cost_a_healthy_cell_no_poll() {
+    // Few seeds lose one, and a change of the engine once left none among the first 64.
+    for first in (0..512).step_by(16) {
+        let seeds = (first..first + 16).into_par_iter();
+        let lost: usize = seeds.map(|seed| losses_when_healthy(slow_plant(), seed).len()).sum();
+        assert!(lost == 0, "a poll was lost: {lost} in the 16 seeds from {first}");
+    }
 }
 
 /// Nodes measure their load at different moments, so for a while they disagree on where it is.

@@ -22,21 +22,36 @@ fn is_joining(world: &World) -> bool {
     world.status(C, 0).is_some_and(|it| it.phase == Phase::Recovering)
 }
 
+/// Moves a loaded cell to three new nodes, and counts the writes that a node took and didn't answer.
+fn writes_lost_in_three_moves(seed: u64) -> usize {
+    let mut world = plant(Settings::default(), seed);
+    world.set_loaded(true);
+    world.run_for(ms(1_000));
+    NODES.into_iter().for_each(|node| move_away_from(&mut world, node));
+    let history = passes(world);
+    assert_eq!(moves(&history), 3);
+    let requests = history.requests.iter().enumerate();
+    let lost =
+        Vec::from_iter(requests.filter(|(_, it)| it.is_write && it.taken && it.answer().is_none()));
+    for &(number, write) in &lost {
+        assert!(history.met_a_leaving_node(write), "{write:?}");
+        assert_eq!(crate::outcomes(&history, number), ["dropped"]);
+    }
+    lost.len()
+}
+
 #[test]
 fn cell_moves_to_three_new_nodes_and_drops_only_the_writes_that_meet_a_leaving_node() {
-    on_one_cell(|mut world| {
-        world.set_loaded(true);
-        world.run_for(ms(1_000));
-        NODES.into_iter().for_each(|node| move_away_from(&mut world, node));
-        let history = passes(world);
-        assert_eq!(moves(&history), 3);
-        for (number, write) in history.requests.iter().enumerate() {
-            if write.is_write && write.taken && write.answer().is_none() {
-                assert!(history.met_a_leaving_node(write), "{write:?}");
-                assert_eq!(crate::outcomes(&history, number), ["dropped"]);
-            }
-        }
-    });
+    // About one seed in 30 loses one.
+    let lost: usize = (0..8).map(writes_lost_in_three_moves).sum();
+    assert!(lost <= 2, "{lost} writes were lost");
+}
+
+#[test]
+// Open bug 4341.
+#[should_panic(expected = "a write was lost")]
+fn cell_moves_to_three_new_nodes_and_loses_no_write_that_a_node_took() {
+    assert!((0..400).all(|seed| writes_lost_in_three_moves(seed) == 0), "a write was lost");
 }
 
 #[test]
@@ -317,6 +332,7 @@ fn has_only_heard_of_the_commit(world: &World) -> bool {
 }
 
 fn miss_the_record(end: Fault) {
+    let mut staged = 0;
     for (seed, delay_us) in (0..).zip((0..50_000).step_by(500)) {
         let mut world = plant(Settings::default(), seed);
         world.begin_move(C);
@@ -324,21 +340,24 @@ fn miss_the_record(end: Fault) {
         world.inject(Fault::Isolate(B), ms(30));
         world.run_for(ms(20));
         if !has_only_heard_of_the_commit(&world) {
-            lose_both_in_turn(world, end);
+            staged += u32::from(lose_both_in_turn(world, end));
         }
     }
+    assert!(staged >= 60, "only {staged} of 100 runs came to the loss of both");
 }
 
-/// Ends `B` for a while, and then `A` for good, if the new node has joined meanwhile.
-fn lose_both_in_turn(mut world: World, end: Fault) {
+/// Ends `B` for a while, and then `A` for good, if the new node has joined meanwhile. Says whether it has.
+fn lose_both_in_turn(mut world: World, end: Fault) -> bool {
     world.inject(end, ms(4_000));
     world.run_for(ms(3_000));
-    if forwards(&mut world, C) {
+    let has_joined = forwards(&mut world, C);
+    if has_joined {
         world.inject(Fault::Kill(A, Moment::Now), FOR_GOOD);
         world.run_for(ms(4_000));
         assert!(forwards(&mut world, B), "two sound nodes take no write");
         passes(world);
     }
+    has_joined
 }
 
 #[test]

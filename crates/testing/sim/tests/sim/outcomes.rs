@@ -173,6 +173,21 @@ fn log_of_a_leader_whose_disk_stalls_is_bounded() {
     Promise::BoundedLog.check(&passes(world)).unwrap();
 }
 
+/// Bug 4060. The disk is full after 6 s, and the log once passed its bound after 10.
+#[test]
+fn log_of_a_node_whose_disk_hangs_stays_bounded_while_its_stations_write() {
+    let usual = Settings::default();
+    let load = Load { gap: us(600), polls: 0.0, padding: 248, ..usual.load };
+    let mut world = plant(Settings { load, service_time: us(20), ..usual }, 0);
+    world.inject(Fault::StallDisk(B), FOR_GOOD);
+    world.set_loaded(true);
+    for _ in 0..13 {
+        world.run_for(ms(1_000));
+        let waiting = world.history().processes[B].unflushed_bytes_max;
+        assert!(waiting <= 9 << 20, "{waiting} bytes of log waited for a disk");
+    }
+}
+
 #[test]
 fn log_of_a_follower_that_catches_up_in_one_turn_is_bounded() {
     let usual = Settings::default();

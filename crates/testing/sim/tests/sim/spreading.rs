@@ -161,6 +161,13 @@ fn a_hall_spreads_in_a_flood_one_cell_at_a_time() {
     times.sort();
     // Each of the three nodes sets its own pace.
     assert!(times.windows(4).all(|it| it[3] - it[0] >= ms(25)), "{times:?}");
+
+    // Nor do a cell's addresses go in one burst.
+    let addresses = moves(history, &span).into_iter().filter(|((_, what), _)| what != "lead");
+    let mut moved = Vec::from_iter(addresses.map(|((cell, _), times)| (cell, times[0])));
+    moved.sort();
+    let is_paced = |it: &[(usize, Time)]| it[0].0 != it[1].0 || it[1].1 - it[0].1 >= ms(10);
+    assert!(moved.windows(2).all(is_paced), "{moved:?}");
 }
 
 #[test]
