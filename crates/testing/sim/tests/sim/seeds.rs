@@ -8,10 +8,16 @@ use qgate_sim::{
 };
 use rayon::prelude::*;
 
+use crate::excuses::over_their_ceilings;
+
 /// The excuses for a wrong reply or a double run, each of which at most one seed in 50 may need.
 const RARE_EXCUSES: [&str; 2] = ["reply:", "run_once: the station's TCP"];
 
-fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<String> {
+pub(crate) fn failures(
+    kind: &str,
+    seeds: u64,
+    run: fn(u64, bool) -> Result<History, Failure>,
+) -> Vec<String> {
     let census =
         |seed| run(seed, false).map(|it| it.census).map_err(|it| format!("seed {seed}: {it}"));
     let runs: Vec<_> = (0..seeds).into_par_iter().map(census).collect();
@@ -21,12 +27,13 @@ fn failures(seeds: u64, run: fn(u64, bool) -> Result<History, Failure>) -> Vec<S
         let count = runs.iter().flatten().filter(|it| it.keys().any(is_it)).count() as u64;
         failures.extend((count * 50 > seeds).then(|| format!("{count} seeds needed `{rare}`")));
     }
+    failures.extend(over_their_ceilings(kind, runs.iter().flatten()));
     failures
 }
 
 #[test]
 fn random_faults_break_no_promise() {
-    assert_eq!(failures(2_000, run_seed), [""; 0], "`qgate-sim replay SEED` shows a run");
+    assert_eq!(failures("plain", 2_000, run_seed), [""; 0], "`qgate-sim replay SEED` shows a run");
 }
 
 #[test]
@@ -41,18 +48,26 @@ fn resend_that_has_timed_out_does_not_use_up_the_answer() {
 
 #[test]
 fn controllers_that_queue_requests_break_no_promise() {
-    assert_eq!(failures(300, scan_seed), [""; 0], "`qgate-sim replay --scans SEED` shows a run");
+    assert_eq!(
+        failures("scans", 300, scan_seed),
+        [""; 0],
+        "`qgate-sim replay --scans SEED` shows a run"
+    );
 }
 
 #[test]
 fn slow_controllers_with_a_second_connection_break_no_promise() {
-    assert_eq!(failures(100, slow_seed), [""; 0], "`qgate-sim replay --slow SEED` shows a run");
+    assert_eq!(
+        failures("slow", 100, slow_seed),
+        [""; 0],
+        "`qgate-sim replay --slow SEED` shows a run"
+    );
 }
 
 #[test]
 fn controllers_without_ids_break_no_promise() {
     assert_eq!(
-        failures(300, gateway_seed),
+        failures("no-ids", 300, gateway_seed),
         [""; 0],
         "`qgate-sim replay --no-ids SEED` shows a run"
     );
@@ -60,13 +75,17 @@ fn controllers_without_ids_break_no_promise() {
 
 #[test]
 fn repairs_of_lost_packets_break_no_promise() {
-    assert_eq!(failures(600, lossy_seed), [""; 0], "`qgate-sim replay --lossy SEED` shows a run");
+    assert_eq!(
+        failures("lossy", 600, lossy_seed),
+        [""; 0],
+        "`qgate-sim replay --lossy SEED` shows a run"
+    );
 }
 
 #[test]
 fn stations_that_repeat_and_retry_break_no_promise() {
     assert_eq!(
-        failures(600, repeat_seed),
+        failures("repeats", 600, repeat_seed),
         [""; 0],
         "`qgate-sim replay --repeats SEED` shows a run"
     );
@@ -74,7 +93,11 @@ fn stations_that_repeat_and_retry_break_no_promise() {
 
 #[test]
 fn connections_that_outlive_their_nodes_break_no_promise() {
-    assert_eq!(failures(150, keep_seed), [""; 0], "`qgate-sim replay --keep SEED` shows a run");
+    assert_eq!(
+        failures("keep", 150, keep_seed),
+        [""; 0],
+        "`qgate-sim replay --keep SEED` shows a run"
+    );
 }
 
 #[test]
@@ -95,7 +118,7 @@ fn the_checkers_of_kept_connections_can_fail() {
 
 #[test]
 fn a_healthy_cell_under_an_even_load_changes_its_leader_at_most_once() {
-    (0..24).into_par_iter().for_each(|seed| {
+    let run = |seed| {
         let history = healthy_seed(seed, false).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
         for cell in &history.cells {
             let records = cell.chain().iter().map(|entry| Record::decode(&entry.body).unwrap());
@@ -103,17 +126,28 @@ fn a_healthy_cell_under_an_even_load_changes_its_leader_at_most_once() {
             let terms = records.filter(|it| matches!(it, Record::Term { .. })).count();
             assert!(terms <= 2, "seed {seed} had {terms} terms");
         }
-    });
+        history.census
+    };
+    let runs: Vec<_> = (0..24).into_par_iter().map(run).collect();
+    assert_eq!(over_their_ceilings("healthy", &runs), [""; 0]);
 }
 
 #[test]
 fn odd_requests_answers_and_settings_cause_no_panic() {
-    assert_eq!(failures(500, odd_seed), [""; 0], "`qgate-sim replay --odd SEED` shows a run");
+    assert_eq!(
+        failures("odd", 500, odd_seed),
+        [""; 0],
+        "`qgate-sim replay --odd SEED` shows a run"
+    );
 }
 
 #[test]
 fn altered_packets_cause_no_panic() {
-    assert_eq!(failures(500, fuzz_seed), [""; 0], "`qgate-sim replay --fuzz SEED` shows a run");
+    assert_eq!(
+        failures("fuzz", 500, fuzz_seed),
+        [""; 0],
+        "`qgate-sim replay --fuzz SEED` shows a run"
+    );
 }
 
 #[test]

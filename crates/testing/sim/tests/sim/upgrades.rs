@@ -4,6 +4,8 @@ use qgate_chain::{FORMAT_VERSION as LEVEL, Record, Topic};
 use qgate_sim::{Fault, History, Moment, NODES, NodeIndex, Settings, World, mixed_seed, ms};
 use rayon::prelude::*;
 
+use crate::excuses::over_their_ceilings;
+
 fn running() -> World {
     let mut world = World::new(Settings { upgrades: true, ..Settings::default() }, 1);
     assert!(world.run_until(ms(500), World::is_writable));
@@ -78,11 +80,13 @@ fn a_new_cell_begins_at_the_newest_level() {
 
 #[test]
 fn mixed_cells_break_no_promise() {
-    let is_raised = |seed| {
+    let run = |seed| {
         let run = mixed_seed(seed, false);
         let history = run.unwrap_or_else(|it| panic!("`qgate-sim replay --mixed {seed}`: {it}"));
-        !newer(&history).is_empty()
+        (!newer(&history).is_empty(), history.census)
     };
-    let raised = (0..300).into_par_iter().filter(|&seed| is_raised(seed)).count();
+    let runs: Vec<_> = (0..300).into_par_iter().map(run).collect();
+    assert_eq!(over_their_ceilings("mixed", runs.iter().map(|it| &it.1)), [""; 0]);
+    let raised = runs.iter().filter(|it| it.0).count();
     assert!((30..270).contains(&raised), "{raised} cells were raised");
 }
