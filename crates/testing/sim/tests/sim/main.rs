@@ -8,6 +8,7 @@ mod checkers;
 mod clocks;
 mod costs;
 mod crowding;
+mod excuses;
 mod failover;
 mod full_nodes;
 mod halls;
