@@ -15,9 +15,9 @@ A loosened test stays as the guard of what does hold, and its excuse gets a limi
 | `many_stalls_confirm_wrong_write`, `paused_leader_keeps_only_connection` | These are bugs 4044 and 4046. |
 | `slow_disks_cost_a_healthy_cell_no_poll` | It is back, and searches 512 seeds in place of 64. |
 | Four cases that got `station_timeout_ms` or `unprobed_hosts` | Three expected failures of [4340](4340-unstated-habits-lose-requests.md) leave the setting out. The two on repeats share one, since the slow answer is their cause, and not the fault. |
-| A live `verify` in `upgrades.rs` | It runs once. |
-| `release` and its undoing in `halls.rs` | They run again only if they say that a node was too slow. By reading, the retry was for an undoing that meets a cell with no quorum for half a second, which it rightly refuses. |
-| `no_node_leaves_for_one_that_its_peers_cannot_reach` | A run that doesn't reach the check is staged again, up to four times. |
+| A live `verify` in `upgrades.rs` | It runs once. That passed 9 of 9 runs at loads of 100 to 350, four of them on two cores, so whatever the retry was for is not traced. |
+| `release` and its undoing in `halls.rs` | They run again only if they say that a node was too slow. In those runs only `status` needed that. By reading, an undoing can also meet a cell with no quorum for half a second, which it rightly refuses. |
+| `no_node_leaves_for_one_that_its_peers_cannot_reach` | A run that doesn't reach the check is staged again, up to four times. Its first question also failed once in those nine runs, before any peer had vouched for the new node, and now waits. |
 | `a_hall_spreads_in_a_flood…` | A cell's addresses must also move at least 10 ms apart. They take 14 to 15. |
 | `leader_that_wakes_without…`, `leader_that_wakes_as…` | Each new excuse may apply once. The rest is [4342](4342-leader-wakes-at-a-bad-moment.md). |
 | `cell_moves_to_three_new_nodes…` | Its eight seeds may lose two writes. The rest is [4341](4341-move-drops-a-write-at-a-leaving-node.md). |

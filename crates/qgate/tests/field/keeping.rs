@@ -10,17 +10,21 @@ use rustix::process::Signal;
 
 use crate::addresses::{FLOATING, GATE, addressed, holder};
 use crate::recorder::{Recorder, receive, send};
-use crate::rig::{Lan, Rig, eventually};
+use crate::rig::{Lan, Rig, eventually, take_priority};
 use crate::station::{connect, write_pdu};
 
-/// On a busy machine an heir may come too late, and must then reset. So each fault has several tries.
-const TRIES: usize = 8;
+/// On a busy machine an heir may come too late, and must then reset. So each fault is repeated
+/// until connections have outlived it this much more often than not,
+const LEAD: i32 = 3;
+/// within so many tries. An heir that keeps one connection in four would pass in one run of 27.
+const TRIES: usize = 30;
 
 type Action = fn(&mut Rig, usize);
 
 #[test]
 #[ignore = "needs root"]
 fn a_connection_goes_on_at_the_heir_of_a_killed_or_paused_holder() {
+    take_priority();
     let lan = Lan::new();
     let device = lan.floor.run(|| Recorder::at(Lan::FLOOR));
     let mut rig = addressed(lan, device.address);
@@ -61,8 +65,12 @@ fn a_connection_goes_on_at_the_heir_of_a_killed_or_paused_holder() {
             rig.wait_until_healthy();
             meanwhile.and_then(|()| write(&mut stream))
         };
-        let is_kept = (0..TRIES).any(|_| outlives().inspect_err(|it| println!("{it}")).is_ok());
-        assert!(is_kept, "no connection outlived its node");
+        let mut lead = 0;
+        let is_kept = (0..TRIES).any(|_| {
+            lead += outlives().inspect_err(|it| println!("{it}")).map_or(-1, |()| 1);
+            lead == LEAD
+        });
+        assert!(is_kept, "{} of {TRIES} connections were reset", (TRIES as i32 - lead) / 2);
     }
 
     let runs = Vec::from_iter(device.received().into_iter().map(|it| it.2).filter(|it| it[0] == 6));

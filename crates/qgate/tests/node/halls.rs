@@ -21,11 +21,11 @@ fn status_log_and_release_keep_to_one_hall() {
         log.contains(&cells[6]).then_some(()).ok_or(log)
     });
 
-    let released = office.await_end("release plant.toml --hall h2", 0, "Now move").out;
+    let released = office.qgate_patiently("release plant.toml --hall h2").ends(0, "Now move").out;
     assert_eq!(released.matches("has released h2-").count(), 18, "{released}");
     assert!(!released.contains("h1-"), "{released}");
-    office.await_end("status plant.toml --hall h2", 1, "0 of 6 cells writable");
-    office.await_end("release plant.toml --hall h2 --undo", 0, "guards");
+    office.qgate_patiently("status plant.toml --hall h2").ends(1, "0 of 6 cells writable");
+    office.qgate_patiently("release plant.toml --hall h2 --undo").ends(0, "guards");
     office.await_status(0, |_| true);
 
     office.run_only(0..3);

@@ -454,11 +454,12 @@ fn a_node_that_cannot_save_its_roster_turns_stations_away_and_says_why() {
     assert_eq!(site.rig.devices[0].values(), [1, 2, 3]);
 }
 
-#[test]
-fn no_node_leaves_for_one_that_its_peers_cannot_reach() {
-    let mut site = Site::start(1);
+/// Orders such a move. On a slow machine the new node may refuse to answer before it comes to that.
+fn move_to_an_unreachable_node() -> Option<Site> {
+    let site = Site::start(1);
     // It shows its peers a key that they haven't been given, once they have vouched for its tokens.
-    Client::new(&site.rig.plant).unwrap().revisions("added9").unwrap();
+    let client = Client::new(&site.rig.plant).unwrap();
+    eventually(|| client.revisions("added9").map(drop).map_err(|it| it.to_string()));
     let mut replace = Command::new(QGATE);
     replace.args(["key", "replace", "--node", "added9"]).arg(site.rig.plant_file());
     assert_succeeds(replace.output().unwrap());
@@ -468,8 +469,16 @@ fn no_node_leaves_for_one_that_its_peers_cannot_reach() {
     site.rig.await_snapshot(3, |it| it.edition.keys.digest == keys);
     let output = site.move_cell();
     let said = String::from_utf8_lossy(&output.stderr);
-    // On a slow machine, their word may have run out.
-    assert!(said.contains("gets no link") || said.contains("missed a revocation"), "{output:?}");
+    if said.contains("missed a revocation") {
+        return None;
+    }
+    assert!(said.contains("gets no link"), "{output:?}");
+    Some(site)
+}
+
+#[test]
+fn no_node_leaves_for_one_that_its_peers_cannot_reach() {
+    let mut site = (0..4).find_map(|_| move_to_an_unreachable_node()).expect("no move was tried");
     site.rig.cluster.nodes[2].kill();
     let name = site.rig.plant.nodes[2].name.clone();
     site.rig.await_snapshot(0, |it| {

@@ -166,12 +166,14 @@ impl Office {
         self.rig.cluster.nodes[node].signal(Signal::HUP);
     }
 
-    /// Runs a command that a starved node may miss, until it exits with `code` and prints `words`.
-    pub(crate) fn await_end(&self, command: &str, code: i32, words: &str) -> Ran {
+    /// Runs a command, and again only for as long as it says that a node was too slow for it.
+    pub(crate) fn qgate_patiently(&self, command: &str) -> Ran {
+        const STARVED: [&str; 3] = ["no answer in time", "isn't answering", "no quorum to log"];
         let mut last = None;
         eventually(|| {
             let ran = last.insert(self.qgate(command));
-            (ran.code == code && ran.out.contains(words)).then_some(()).ok_or(format!("{ran:?}"))
+            let is_missed = STARVED.iter().any(|it| ran.out.contains(it) || ran.err.contains(it));
+            if is_missed { Err(format!("{ran:?}")) } else { Ok(()) }
         });
         last.unwrap()
     }

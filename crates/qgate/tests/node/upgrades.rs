@@ -119,7 +119,7 @@ fn the_manuals_loop_takes_a_hall_to_the_new_program_and_back() {
     office.patch_by_the_manual(EARLIER);
     assert_eq!(office.rig.devices[0].values(), Vec::from_iter(0..21));
     let folders = String::from_iter((0..3).map(|node| format!(" data/{}", office.name(node))));
-    office.await_end(&format!("verify plant.toml{folders}"), 0, "Intact");
+    office.qgate(&format!("verify plant.toml{folders}")).ends(0, "Intact");
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_confirmed_upgrade_raises_the_cell_and_ends_the_way_back() {
         office.await_answer(&events, 0, words);
     }
     let first = office.name(0);
-    office.await_answer(&format!("verify plant.toml data/{first} data/{last}"), 0, "Intact");
+    office.qgate(&format!("verify plant.toml data/{first} data/{last}")).ends(0, "Intact");
     // An old reader must not call the chain damaged, there or in an archive.
     office.shell("mkdir shelf && touch shelf/qgate-archive");
     office.await_answer(&format!("archive plant.toml data/{first} --to shelf"), 0, "");
