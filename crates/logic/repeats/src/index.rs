@@ -37,6 +37,8 @@ pub struct Commands {
     pub(crate) term: Option<Term>,
     /// The queued writes whose verdicts aren't final, by their indexes.
     pub(crate) suspects: BTreeMap<u64, Suspect>,
+    /// The writes whose timeouts have freed a resend, until their receipts are given.
+    pub(crate) timed_out: Vec<u64>,
     /// Something has been learnt since they were last judged.
     pub(crate) has_news: bool,
     /// The connections and indexes of recent writes under a fixed id that were last judged not to be new.
@@ -74,6 +76,8 @@ pub(crate) struct Seen {
     /// An equal frame that came by then can't have followed its answer, so its receipt says nothing of that.
     pub(crate) overlaps_until: Option<Instant>,
     pub(crate) receipt: ReceiptQuery,
+    /// Its controller has let it time out, and has given no answer so far.
+    pub(crate) is_ignored: bool,
     /// Present until its outcome, if its controller gives exception 10.
     pub(crate) open_try: Option<Box<OpenTry>>,
 }
@@ -132,9 +136,24 @@ impl Commands {
         self.has_news = true;
     }
 
+    /// Takes the line's word on whether a write `is_ignored` by its controller. An answer may yet come, so
+    /// that settles it only once a resend is judged.
+    pub fn handle_ignored(&mut self, index: u64, is_ignored: bool) {
+        if let Some(place) = self.attempts.place_of(index) {
+            self.attempts.at_mut(place).1.is_ignored = is_ignored;
+        }
+        self.has_news = true;
+    }
+
+    /// The indexes of the writes that have been settled so, and need the receipt `timed_out`.
+    pub fn take_timed_out(&mut self) -> impl Iterator<Item = u64> {
+        self.timed_out.drain(..)
+    }
+
     /// Forgets the writes from index `len` on.
     pub fn handle_truncated(&mut self, len: u64) {
         self.suspects.split_off(&len);
+        self.timed_out.retain(|&it| it < len);
         self.attempts.rearrange(|all| all.retain(|it| it.0.index < len));
         self.relink();
     }
@@ -288,6 +307,14 @@ impl Commands {
 impl Seen {
     pub(crate) fn inherited(came: Instant, expires: Instant) -> Self {
         let (overlaps_until, receipt) = (None, ReceiptQuery::Unasked);
-        Self { came, expires, host: None, overlaps_until, receipt, open_try: None }
+        Self {
+            came,
+            expires,
+            host: None,
+            overlaps_until,
+            receipt,
+            is_ignored: false,
+            open_try: None,
+        }
     }
 }

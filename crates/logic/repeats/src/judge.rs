@@ -3,7 +3,10 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use qgate_chain::{Answer, Attempt, AttemptState, DropReason, IdStyle, Transport, Write};
+use qgate_chain::{
+    Answer, Attempt, AttemptState, DropReason, IdStyle, Receipt, Receipts, Statement, Transport,
+    Write,
+};
 use qgate_types::{DATAGRAM_AGE_MAX, Instant, TIMEOUT_MIN};
 
 use crate::index::{Commands, Link, LoggedRecord, ReceiptQuery, Seen};
@@ -292,6 +295,12 @@ impl Commands {
             if !holds_back((original, seen), (&write, came), policy)
                 || cell.share_device(original, &write) == Some(false)
             {
+                continue;
+            }
+            if !policy.runs_once && std::mem::take(&mut seen.is_ignored) {
+                let index = original.index;
+                self.attempts.learn(Statement::Receipts(Receipts::of(index, Receipt::TimedOut)));
+                self.timed_out.push(index);
                 continue;
             }
             let may_get_receipt = seen.receipt != ReceiptQuery::NoneToGive;

@@ -24,7 +24,7 @@ pub enum Ready {
 }
 
 /// The state of a station's connection. If all are false, it has room for more replies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StationNews {
     /// A read would not block.
     pub is_readable: bool,
@@ -32,6 +32,8 @@ pub struct StationNews {
     pub hung_up: bool,
     /// The connection has failed.
     pub is_broken: bool,
+    /// The station has sent TCP's urgent data.
+    pub is_urgent: bool,
 }
 
 /// How far a piece of work has come. A simulated fault can fall between any two of its steps.

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use crate::backlog::{Age, STATION_TIMEOUT, Stream};
+use crate::backlog::{Age, STATION_TIMEOUT, Stream, Window};
 use qgate_types::Instant;
 
 use crate::{Position, Socket, TcpState};
@@ -29,6 +29,8 @@ pub struct Freshness {
     /// Its owner says which applies.
     pub dating: Dating,
     pub(crate) age: Age,
+    /// How many segments had come out of order when all was last proved to have been read.
+    reordered: u32,
 }
 
 impl Freshness {
@@ -40,7 +42,7 @@ impl Freshness {
         let handshake = if is_untimed { HANDSHAKE_TIME_MAX } else { state.round_trip };
         let clear_at = sent_from - handshake;
         let age = Age::new(clear_at, state.round_trip_min, STATION_TIMEOUT);
-        Self { dating: Dating::Arrival, age }
+        Self { dating: Dating::Arrival, age, reordered: 0 }
     }
 
     /// Its own proof.
@@ -97,6 +99,11 @@ impl Freshness {
         self.age.contest = None;
     }
 
+    /// Whether a segment has been lost since the last proof.
+    pub(crate) fn has_lost_segment(&self, state: &TcpState) -> bool {
+        state.reordered != self.reordered
+    }
+
     /// Whether it may hold a backlog.
     pub fn is_in_doubt(&self) -> bool {
         self.dating == Dating::Own && self.age.is_draining()
@@ -114,7 +121,7 @@ impl Freshness {
     pub(crate) fn nudge(&mut self, socket: &mut impl Socket, sent: u64) -> io::Result<()> {
         let (_, probe) = socket.locate()?;
         self.age.handle_extra_probe(socket.instant(), sent);
-        socket.probe(probe, false)
+        socket.probe(probe, self.age.take_acknowledgement())
     }
 
     /// Works on the proof, now that so many bytes were `sent`, and says when to go on.
@@ -122,7 +129,7 @@ impl Freshness {
         &mut self,
         now: Instant,
         (socket, state): (&mut impl Socket, &TcpState),
-        sent: u64,
+        (sent, window): (u64, Window),
         is_read: impl FnOnce() -> bool,
     ) -> io::Result<Instant> {
         self.age.note_round_trip(state.round_trip_min);
@@ -136,10 +143,17 @@ impl Freshness {
             segments_sent: state.segments_sent,
             heard_at: now - state.since_acknowledged,
             hides_backlog: state.is_small_stack,
+            received: state.bytes_received as u32,
+            segment_size: state.segment_size,
+            window,
         };
+        let clear_at = self.age.clear_at();
         let step = self.age.look(now, stream, is_read);
+        if clear_at < self.age.clear_at() && window.unread_since.is_none() {
+            self.reordered = state.reordered;
+        }
         if step.probes {
-            socket.probe(probe, self.age.is_draining())?;
+            socket.probe(probe, self.age.take_acknowledgement())?;
         }
         Ok(step.look_at)
     }

@@ -2,6 +2,9 @@
 //!
 //! Such a reply leaves within four fifths of its station's timeout or never, whoever took the time. The
 //! rest is for the way there and back. That holds for refusals as much as for answers.
+//!
+//! TCP would repeat a lost reply for as long as it takes. So one that is still unacknowledged by then is
+//! asked after, and its connection is reset unless the station has it.
 
 use std::time::Duration;
 
@@ -17,6 +20,49 @@ pub struct LateAt {
     pub at: Instant,
     /// The controller's own time doesn't count.
     pub(crate) is_excusable: bool,
+}
+
+/// The replies without ids that have left, and that aren't known to have arrived.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct UnconfirmedReplies {
+    /// The oldest and the newest, each with its end among the connection's bytes and when it is late.
+    replies: Option<[(u64, Instant); 2]>,
+    /// The station has been asked after the oldest, and must have acknowledged it by then.
+    asked_until: Option<Instant>,
+}
+
+/// What to do about those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    Wait,
+    Ask,
+    Reset,
+}
+
+impl UnconfirmedReplies {
+    pub(crate) fn handle_reply(&mut self, end: u64, late_at: Instant) {
+        self.replies = Some([self.replies.map_or((end, late_at), |it| it[0]), (end, late_at)]);
+    }
+
+    /// When to [look](Self::look) next.
+    pub(crate) fn due_at(&self) -> Instant {
+        self.asked_until.or(self.replies.map(|it| it[0].1)).unwrap_or(Instant::NEVER)
+    }
+
+    /// Takes how many bytes are `acknowledged`. The station has so much `grace` to answer a question.
+    pub(crate) fn look(&mut self, now: Instant, acknowledged: u64, grace: Duration) -> Remedy {
+        if let Some([_, newest]) = self.replies.filter(|it| it[0].0 <= acknowledged) {
+            (self.replies, self.asked_until) =
+                ((acknowledged < newest.0).then_some([newest; 2]), None);
+        }
+        if now < self.due_at() {
+            Remedy::Wait
+        } else if self.asked_until.replace(now + grace).is_none() {
+            Remedy::Ask
+        } else {
+            Remedy::Reset
+        }
+    }
 }
 
 impl LateAt {

@@ -54,9 +54,10 @@ mod socket;
 mod unread;
 
 pub use arrivals::{Arrived, Taken};
-pub use deliveries::{TICK_MAX, Verdict};
+pub use deliveries::{TICK_MAX, UDP_IDLE_MAX, Verdict};
 pub use entry::{Access, Admitted, Header, Way, WriteTerms};
 pub use freshness::{Dating, Freshness, HANDSHAKE_TIME_MAX};
+pub use ids::IdCount;
 pub use input::{BadFraming, ReadError, Scratch};
 pub use late::LateAt;
 pub use legacy::LoggedWrite;

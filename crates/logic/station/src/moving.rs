@@ -11,7 +11,7 @@ use qgate_types::{CARRIED_BYTES_MAX, Instant, Now, Snapshot};
 
 use crate::entry::FrameEntry;
 use crate::ids::RECENT;
-use crate::input::Unsplit;
+use crate::input::{Unsplit, lacks_bytes};
 use crate::pairing::ReplyStatus;
 use crate::{Dating, Session, Socket};
 
@@ -95,18 +95,24 @@ impl Session {
     /// it has just been resumed, without which they aren't its own. It fails if earlier ones are missing.
     pub fn expect_stragglers(&mut self, bytes: Range<u64>, at: Now) -> io::Result<bool> {
         let are_its = self.input.expect_stragglers(bytes, at)?;
-        self.freshness.age.handle_passed_on(at.instant);
+        self.freshness.age.contest.iter_mut().for_each(|it| it.handle_passed_on(at.instant));
         Ok(are_its)
     }
 
-    /// Takes a read after a move. What may have lain at a stalled former node counts as that old, until
-    /// probes show that the station holds nothing back. A station that isn't probed could never show that.
+    /// Takes a read in a contest, and says since when its bytes may have lain at the former node.
     #[cold]
-    pub(crate) fn mind_move(&mut self, now: Instant, read: &Unsplit<'_>) {
+    pub(crate) fn mind_contest(
+        &mut self,
+        now: Instant,
+        read: &Unsplit<'_>,
+        socket: &mut impl Socket,
+    ) -> Option<Instant> {
+        let (age, is_probed) = (&mut self.freshness.age, self.freshness.dating == Dating::Own);
         let came = self.input.came_straight(read);
-        let since = came.and_then(|it| self.freshness.age.end_move(it));
-        if let Some(since) = since.filter(|_| self.freshness.dating == Dating::Own) {
-            self.freshness.doubt_since(now, since);
-        }
+        let came = came.filter(|_| is_probed || age.contest.is_some_and(|it| it.is_planned()))?;
+        let since = age.mind_contest(now, (came, socket.state().reordered), is_probed);
+        // No better proof will come.
+        age.contest.take_if(|_| !is_probed && !self.input.is_readable() && !lacks_bytes(socket));
+        since
     }
 }

@@ -154,8 +154,8 @@ impl Pairing {
         let is_next = frame.id.is_some_and(|id| self.ids.is_next(id));
         // While all its frames are of the present count, none can have the next id.
         let run = self.counted.min(u16::MAX.into());
-        let is_own =
-            is_next && ring.entries().front().is_none_or(|it| ring.age(it.header.number) <= run);
+        let is_own = frame.id.is_some_and(|id| self.ids.is_step(id))
+            && ring.entries().front().is_none_or(|it| ring.age(it.header.number) <= run);
         self.counted = self.counted.saturating_add(1);
         match if is_own { None } else { last_under(ring, frame.id.unwrap_or(0), is_next) } {
             None => self.begin_request(ring, frame, Shares::Nothing, 0),
@@ -247,15 +247,15 @@ impl Pairing {
         shares: Shares,
         room: u16,
     ) -> (IdStyle, FrameRole) {
-        let (is_first, is_next) = match frame.id {
-            Some(id) => (self.ids.is_new(), self.ids.is_next(id)),
-            None => (false, false),
+        let (is_first, is_next, is_step) = match frame.id {
+            Some(id) => (self.ids.is_new(), self.ids.is_next(id), self.ids.is_step(id)),
+            None => (false, false, false),
         };
         let style = frame.id.map_or(IdStyle::Rtu, |id| self.ids.handle_request(id, shares));
         if self.is_broken {
             return (style, FrameRole::Barred(DropReason::IdInUse));
         }
-        if !is_next {
+        if !is_step {
             self.counted = 0;
         }
         let request = Request {

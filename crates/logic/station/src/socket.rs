@@ -88,6 +88,10 @@ pub struct TcpState {
     pub busy: Duration,
     /// Whether any data has come.
     pub has_received: bool,
+    /// How many bytes have.
+    pub bytes_received: u64,
+    /// How many fill one of the station's segments, or zero.
+    pub segment_size: u32,
     /// How many segments have come ahead of an earlier one.
     pub reordered: u32,
     /// Whether a segment that was sent awaits its acknowledgement.

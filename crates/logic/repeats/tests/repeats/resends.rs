@@ -355,3 +355,20 @@ fn a_settled_write_is_remembered_while_one_that_came_before_it_was_logged_can_ru
     leader.commands.tidy(at(2070), DEADLINE);
     assert_eq!(leader.log(write(2030, 700, Session::new(1, 699, Counting)), USUAL), Ambiguous(1));
 }
+
+/// Bug 4031.
+#[test]
+fn a_timeout_frees_a_resend_only_if_no_answer_has_come_by_then() {
+    for (is_answered, policy, verdict) in
+        [(false, USUAL, New), (true, USUAL, WaitFor(1)), (false, ONCE, Ambiguous(1))]
+    {
+        let mut leader = Leader::new();
+        leader.log(write(0, 7, Session::new(1, 6, Counting)), policy);
+        leader.end(1, Outcome::Forwarded { waited_us: 0, answer: Answer::Unknown });
+        leader.commands.handle_ignored(1, true);
+        leader.commands.handle_ignored(1, !is_answered);
+        assert_eq!(leader.commands.take_timed_out().count(), 0);
+        assert_eq!(leader.log(write(3000, 7, Session::new(1, 7, Counting)), policy), verdict);
+        assert_eq!(leader.commands.take_timed_out().count(), usize::from(verdict == New));
+    }
+}

@@ -44,6 +44,7 @@ impl<N: Network> Stations<N> {
                 session.hasten();
                 self.chased.insert(id);
             }
+            self.look_by(sessions[id].reply_due_at(), slot);
             if sessions[id].has_unnoted_replies() {
                 self.list_for_note(slot);
             }

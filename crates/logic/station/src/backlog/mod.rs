@@ -15,7 +15,9 @@
 
 mod age;
 mod budget;
+mod contest;
 mod probes;
+mod send_buffer;
 
 use std::time::Duration;
 
@@ -25,6 +27,8 @@ pub use qgate_types::STATION_TIMEOUT;
 
 pub use self::age::{Age, NextLook, REPEAT_MIN, Stream};
 pub use self::budget::{HostProof, PROBES_PER_SECOND_MAX, ProbeClaim, ProbeNeed, share_probes};
+pub(crate) use self::contest::Contest;
+pub use self::send_buffer::Window;
 
 /// The counts of a connection that rise only if its station hears this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

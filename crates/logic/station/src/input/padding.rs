@@ -180,13 +180,15 @@ impl Padding {
     }
 
     /// Whether the whole frame that begins what [`Self::strip`] has left may be none, but padding and
-    /// the start of a longer one.
+    /// the start of a longer one. That is likely behind a zero, or if only the longer is for the last unit.
     pub(super) fn has_rival(&self, layouts: Layouts<'_>, stream: &[u8]) -> bool {
         let mut starts = 1..=self.doubtful.saturating_sub(self.bytes.len());
         !starts.is_empty()
             && matches!(rtu::Frame::parse_request(layouts, stream), Ok(Some(_)))
             && starts.any(|start| {
-                stream[start - 1] == 0 && is_unfinished_request(layouts, &stream[start..])
+                let is_likely =
+                    stream[start - 1] == 0 || stream[start] == self.unit && stream[0] != self.unit;
+                is_likely && is_unfinished_request(layouts, &stream[start..])
             })
     }
 

@@ -290,3 +290,20 @@ fn a_write_right_behind_a_late_read_of_many_requests_is_as_old_as_the_last_of_th
         assert_eq!(write.came_at, rig.wire.now);
     }
 }
+
+/// Bug 4220. The station is 150 ms away, and the node is late once in each round trip.
+#[test]
+fn late_reads_do_not_add_up() {
+    let mut rig = Rig::new(SETTINGS);
+    let state = qgate_station::TcpState { round_trip_min: 150 * MS, ..rig.wire.state };
+    rig.session.freshness = qgate_station::Freshness::new(rig.wire.now, &state);
+    for first in (0..50).step_by(5) {
+        (1..5).for_each(|it| rig.send(&command(first + it, 0)));
+        rig.pause(12);
+        assert_eq!(rig.read().len(), 4);
+        rig.wait(100);
+        let write = rig.ask(&command(first + 5, 1)).arrived;
+        assert_eq!(rig.wire.now.since(write.at.instant), 13 * MS);
+        rig.wait(8);
+    }
+}

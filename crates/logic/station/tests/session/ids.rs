@@ -121,3 +121,32 @@ fn a_resend_that_ran_after_a_rejection_is_not_run_again() {
     assert!(rig.ask(&command(300, 1)).arrived.barred.is_some());
     assert_eq!(rig.flush(), command(300, 1));
 }
+
+/// Bug 4037. modbus-serial counts from 1 to 255, and on from 0.
+#[test]
+fn a_counter_of_one_byte_keeps_its_ids_as_it_comes_round_and_never_passes_for_a_long_one() {
+    let mut rig = Rig::new(SETTINGS);
+    for count in 1..800 {
+        let request = rig.ask(&command(count % 256, (count / 256) as u8));
+        let style = if count == 1 { IdStyle::Opening } else { IdStyle::Changing };
+        assert_eq!((request.arrived.style, request.arrived.barred), (style, None), "{count}");
+        match count {
+            256 => _ = rig.end(&request, Reply::Silence),
+            _ => _ = rig.answer(&request),
+        }
+    }
+}
+
+/// Bug 4031.
+#[test]
+fn a_udp_station_s_new_session_goes_on_with_its_count_if_its_first_id_is_the_next() {
+    let mut old = Rig::new(SETTINGS);
+    (1..40).for_each(|id| _ = old.exchange(&poll(id, 1)));
+    for (id, style) in [(40, IdStyle::Changing), (7, IdStyle::Opening)] {
+        let mut new = Rig::new(SETTINGS);
+        new.wire.is_udp = true;
+        new.session.resume_count(old.session.id_count().unwrap());
+        assert_eq!(new.ask(&command(id, 1)).arrived.style, style);
+        assert_eq!(new.session.id_count().is_some(), id == 40);
+    }
+}

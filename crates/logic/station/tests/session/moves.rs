@@ -145,6 +145,43 @@ fn a_request_that_a_timer_may_have_repeated_is_as_old_as_the_last_that_was_passe
     assert_eq!(ages(&mut new), [(3, Duration::ZERO)]);
 }
 
+/// Bug 4011. A station's timer can be much quicker than Linux's, but it waits for a round trip.
+#[test]
+fn so_is_any_that_comes_a_round_trip_after_the_move_and_before_the_proof() {
+    for (round_trip, ms, is_new) in [(0, 1, false), (0, 70, false), (80, 70, true), (80, 80, false)]
+    {
+        let mut old = Rig::new(SETTINGS);
+        let state = TcpState { round_trip_min: round_trip * MS, ..old.wire.state };
+        old.session.freshness = Freshness::new(old.wire.now, &state);
+        let mut new = handed_over(old);
+        new.session.freshness.dating = Dating::Own;
+        new.wait(ms);
+        new.send(&command(1, 1));
+        let age = if is_new { Duration::ZERO } else { ms * MS + TRANSIT };
+        assert_eq!(ages(&mut new), [(1, age)], "{round_trip} {ms}");
+    }
+}
+
+/// Its answers go to the former holder until then.
+#[test]
+fn a_station_that_hears_of_the_move_late_is_soon_proved() {
+    for deaf_ms in (0..300).step_by(7) {
+        let mut new = probed();
+        let mut look_at = new.session.freshness.proof().due_at();
+        for ms in 0..deaf_ms + deaf_ms / 4 + 8 {
+            if new.wire.now >= look_at && new.session.freshness.may_send_elsewhere() {
+                let probes = new.wire.probes;
+                look_at = new.session.prove(new.wire.now, &mut new.wire).unwrap();
+                new.wire.state.bare_segments +=
+                    (new.wire.probes - probes) * u32::from(ms >= deaf_ms);
+            }
+            new.wait(1);
+        }
+        assert!(!new.session.freshness.may_send_elsewhere(), "{deaf_ms}");
+        assert!(new.wire.probes < 40, "{deaf_ms}");
+    }
+}
+
 #[test]
 fn it_stays_that_old_if_a_probe_is_answered_while_it_lies_unread() {
     let mut new = probed();
@@ -160,7 +197,7 @@ fn it_stays_that_old_if_a_probe_is_answered_while_it_lies_unread() {
 }
 
 #[test]
-fn the_first_request_after_a_calm_move_is_new_whenever_it_comes() {
+fn the_first_request_after_a_calm_move_is_new_once_the_first_probe_is_answered() {
     for (ms, dating) in (0..400).flat_map(|it| [(it, Dating::Own), (it, Dating::Never)]) {
         let mut new = probed();
         new.session.freshness.dating = dating;
@@ -171,7 +208,9 @@ fn the_first_request_after_a_calm_move_is_new_whenever_it_comes() {
             new.wait(ms)
         }
         new.send(&command(1, 1));
-        assert_eq!(ages(&mut new), [(1, Duration::ZERO)], "after {ms} ms");
+        let age = ages(&mut new)[0].1;
+        let is_unproved = dating == Dating::Own && ms <= 3;
+        assert!(age <= (ms * MS + TRANSIT) * is_unproved.into(), "{age:?} after {ms} ms");
     }
 }
 

@@ -386,3 +386,43 @@ fn a_pipeline_that_has_had_all_its_replies_has_no_places_left() {
     assert_eq!(rig.ask(&command(0, 5)).arrived.barred, Some(DropReason::IdInUse));
     assert!(rig.answer(&given_up).is_empty());
 }
+
+/// Bug 4032. The station has 500 ms, and answers the question after its reply at once.
+#[test]
+fn a_connection_without_ids_is_reset_before_tcp_can_deliver_a_reply_too_late() {
+    for (has_ids, arrives_ms, reset_ms) in
+        [(false, 600, Some(450)), (false, 401, None), (true, 600, None)]
+    {
+        let mut rig = Rig::new(SETTINGS);
+        (rig.session.station.timeout, rig.wire.position) = (None, Some(Default::default()));
+        (0..3).for_each(|id| _ = rig.exchange(&poll(id * u16::from(has_ids), 1)));
+        let write = rig.ask(&command(3 * u16::from(has_ids), 1));
+        rig.wait(330);
+        rig.wire.is_cut = true;
+        rig.end_by(&write, Reply::Answer(write.pdu[..].into()), write.arrived.late_at.at);
+        let len = rig.flush().len() as u64;
+        let found = (331..1000).find(|&ms| {
+            rig.wait(1);
+            rig.wire.state.bytes_acknowledged += len * u64::from(ms == arrives_ms);
+            rig.session.has_lost_reply(rig.wire.now, &mut rig.wire)
+        });
+        assert_eq!(found, reset_ms, "{has_ids} {arrives_ms}");
+    }
+}
+
+/// Bug 4037.
+#[test]
+fn a_close_is_suspect_only_after_a_loss_since_the_last_proof() {
+    let mut rig = Rig::new(SETTINGS);
+    (rig.wire.position, rig.wire.state.reordered) = (Some(Default::default()), 1);
+    rig.wait(200);
+    for _ in 0..2 {
+        rig.session.prove(rig.wire.now, &mut rig.wire).unwrap();
+        rig.wire.state.bare_segments = rig.wire.probes;
+        rig.wait(1);
+    }
+    rig.session.handle_readable(crate::rig::both_clocks(rig.wire.now), true);
+    assert!(!rig.session.was_left_behind(&mut rig.wire));
+    rig.wire.state.reordered = 2;
+    assert!(rig.session.was_left_behind(&mut rig.wire));
+}

@@ -119,7 +119,12 @@ impl Rig {
     }
 
     pub(crate) fn read(&mut self) -> Vec<Seen> {
-        self.read_with(|it| if it.pdu[0] == 3 { Taken::Poll } else { WRITE })
+        let access = qgate_station::Access::Forbidden(DropReason::Replayed);
+        self.read_with(|it| match it.pdu[0] {
+            3 => Taken::Poll,
+            _ if it.resends.is_some() => Taken::Write(WriteTerms { access, ..TERMS }),
+            _ => WRITE,
+        })
     }
 
     /// Reads once, and releases all that is taken. So a test can end the requests in any order.

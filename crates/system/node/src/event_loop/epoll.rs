@@ -47,12 +47,13 @@ impl System {
                         is_readable: event.is_readable(),
                         hung_up: event.is_read_closed(),
                         is_broken: event.is_error(),
+                        is_urgent: event.is_priority(),
                     };
                     self.news.push(Ready::Station(slot, news));
                 }
                 // An ICMP error says too little of its station to count as a reset.
                 EventSource::Datagrams(slot) => {
-                    let news = StationNews { is_readable: true, hung_up: false, is_broken: false };
+                    let news = StationNews { is_readable: true, ..StationNews::default() };
                     self.news.push(Ready::Station(slot, news));
                 }
                 EventSource::Peer(slot) => self.peers.handle_event(slot, event),

@@ -180,3 +180,80 @@ fn bytes_that_lay_unread_through_a_renewal_keep_their_own_date() {
     });
     assert!(came.is_some());
 }
+
+const SEGMENT: u32 = 1448;
+
+/// From 2 s on, `sends` says how many bytes come in each millisecond. Probes are answered at once.
+/// Returns how old the proof has been at most.
+fn oldest_proof(mut sends: impl FnMut(u64, &mut Stream) -> u32) -> u64 {
+    let mut oldest = Duration::ZERO;
+    run(4000, |ms, probes, stream, age| {
+        (stream.segment_size, stream.bare_segments) = (SEGMENT, stream.bare_segments + probes);
+        if ms >= 2000 {
+            stream.received += sends(ms, stream);
+            (stream.expected, stream.announced) = (stream.received, stream.received);
+        }
+        oldest = oldest.max(at(ms).since(age.clear_at()));
+    });
+    oldest.as_millis() as u64
+}
+
+/// Bug 4015.
+#[test]
+fn a_stream_of_full_segments_proves_nothing_and_any_other_pipeline_does() {
+    assert!(oldest_proof(|_, _| SEGMENT) >= 1990);
+    for bytes in [12, 259, 1400, 5000, 50_000] {
+        assert!(oldest_proof(|_, _| bytes) < 200, "{bytes}");
+    }
+    assert!(oldest_proof(|ms, _| SEGMENT * u32::from(ms % 7 == 0)) < 220, "it has quiet rounds");
+}
+
+/// Bug 4015.
+#[test]
+fn nothing_is_proved_while_the_node_s_window_may_be_closed() {
+    let unread = |_, stream: &mut Stream| {
+        stream.window.unread_since = Some(at(2000));
+        0
+    };
+    let reopening = |ms, stream: &mut Stream| {
+        stream.window.closed_until = at(ms);
+        100
+    };
+    assert!(oldest_proof(unread) >= 1990 && oldest_proof(reopening) >= 1990);
+}
+
+/// Bug 4015. The station's uplink takes 300 ms from 2 s on. Its write waits behind a poll, by Nagle's
+/// rule, until the node has acknowledged that.
+#[test]
+fn a_write_behind_an_unacknowledged_poll_is_as_old_as_that() {
+    for polled_at in (2400..2800).step_by(10) {
+        let mut answers = VecDeque::new();
+        let (age, _) = run(polled_at + 600, |ms, probes, stream, age| {
+            answers.extend((probes > 0).then_some(if ms < 2000 { ms } else { ms + 300 }));
+            if ms == polled_at + 300 {
+                (stream.expected, stream.announced, stream.received) = (12, 12, 12);
+                age.handle_read(at(ms), 0);
+            }
+            while answers.pop_front_if(|it| *it <= ms).is_some() {
+                stream.bare_segments += 1;
+            }
+        });
+        assert!(age.clear_at() <= at(polled_at), "{polled_at}");
+    }
+}
+
+/// Bug 4037.
+#[test]
+fn a_proof_leaves_a_near_station_three_fifths_of_its_timeout() {
+    for round_trip in (0..=50).step_by(5) {
+        let mut answers = VecDeque::new();
+        run(6000, |ms, probes, stream, age| {
+            if ms == START_MS {
+                age.restart(at(ms), Duration::from_millis(round_trip));
+            }
+            answers.extend((probes > 0).then_some(ms + round_trip.max(1) - 1));
+            stream.bare_segments += u32::from(answers.pop_front_if(|it| *it <= ms).is_some());
+            assert!(ms < 2000 || at(ms - 190) <= age.clear_at(), "{round_trip} {ms}");
+        });
+    }
+}

@@ -1,6 +1,7 @@
 //! Probes a station while it works out its signature, so that its silence doesn't pass for a cut.
 
 use qgate_cell::Instant;
+use qgate_station::backlog::Window;
 use qgate_station::{Freshness, Socket, TICK_MAX};
 
 #[derive(Default)]
@@ -28,7 +29,7 @@ impl Vigil {
                 if state.repeats == 0 { now - state.since_sent - TICK_MAX } else { accepted_at };
             let begin = || Freshness::new(sent_from, &state);
             let freshness = self.freshness.get_or_insert_with(begin);
-            let next = freshness.prove(now, (socket, &state), sent, || true);
+            let next = freshness.prove(now, (socket, &state), (sent, Window::default()), || true);
             self.look_at = next.unwrap_or(Instant::NEVER);
         }
     }
