@@ -136,7 +136,10 @@ impl Env {
 
     /// Sends a keepalive with one old byte, which a station in reach reports as a duplicate.
     pub(crate) fn probe_station(&mut self, connection: usize) {
-        if self.loses_station_packet(self.connections[connection].node) {
+        // A station that has reset its connection acknowledges nothing more on it.
+        if self.loses_station_packet(self.connections[connection].node)
+            || self.history.connections[connection].was_reset
+        {
             return;
         }
         let state = &self.connections[connection];

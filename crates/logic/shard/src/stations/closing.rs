@@ -8,6 +8,7 @@
 use std::io::ErrorKind;
 
 use qgate_cell::{Engine, Journal, Milestone, UnreadWrites};
+use qgate_station::Socket;
 use qgate_station::Unread;
 
 use super::endpoint::{Endpoint, Flow};
@@ -83,6 +84,11 @@ impl<N: Network> Stations<N> {
         {
             let cure = "give each request a new id, or connect again after each timeout";
             tracing::warn!(%station, count, "closed a connection that reused an unanswered id; {cure}");
+        }
+        if endpoint.socket.carrier().is_udp()
+            && let Some(count) = engine.sessions()[id].id_count()
+        {
+            self.ports[port].id_counts.note(self.now, station, count);
         }
         let lingers = engine.sessions().remove(id);
         if let Some(writer) = writer {

@@ -9,14 +9,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qgate_modbus::{FRAME_LEN_MAX, Frame, Layouts};
-use qgate_types::{Carrier, Instant, Now, Timing};
+use qgate_types::{Carrier, Instant, Now, Timing, millis_up};
 
 pub(crate) use self::framing::Framing;
 use self::framing::count_rtu_frames;
 pub use self::framing::{BadFraming, ReadError};
 use self::padding::{PADDING_MAX, Padding};
 use self::passage::CarriedInput;
-pub(crate) use self::passage::SavedInput;
+pub(crate) use self::passage::{SavedInput, lacks_bytes};
+use crate::backlog::Window;
 use crate::legacy::Legacy;
 use crate::notes::Unnoted;
 use crate::{Received, Settings, Socket};
@@ -50,8 +51,13 @@ pub(crate) struct Input {
     empty_at: Now,
     /// All but so many of them arrived after this later time.
     counted: Option<(usize, Now)>,
-    /// What may have come by the end of this may have waited in its station since its start.
-    withheld: Range<Instant>,
+    /// How many have been read since that time.
+    read_since_empty: usize,
+    /// The socket's window may have been closed until then.
+    closed_until: Instant,
+    /// What may have come by the end of such a range may have waited in its station since its start, for
+    /// so long at most.
+    withheld: Vec<(Range<Instant>, Duration)>,
     /// The start of a frame, and when it was read.
     partial: Vec<u8>,
     partial_since: Instant,
@@ -124,7 +130,9 @@ impl Input {
             framing: None,
             empty_at,
             counted: None,
-            withheld: Range::default(),
+            read_since_empty: 0,
+            closed_until: Instant::default(),
+            withheld: Vec::new(),
             partial: Vec::new(),
             partial_since: Instant::NEVER,
             kept: None,
@@ -185,6 +193,12 @@ impl Input {
 
     pub(crate) fn has_ended(&self) -> bool {
         matches!(self.state, InputState::Ended | InputState::Spent)
+    }
+
+    /// Whether its station has had room to send.
+    pub(crate) fn window(&self) -> Window {
+        let unread_since = self.is_readable().then_some(self.empty_at.instant);
+        Window { unread_since, closed_until: self.closed_until }
     }
 
     /// Whether bytes have left the socket that have not been handed on.
@@ -282,6 +296,7 @@ impl Input {
         let is_empty = piece.is_none_or(|it| (1..buffer.len()).contains(&it.len) && !self.hung_up);
         if is_empty {
             (self.state, self.empty_at, self.counted) = (InputState::Empty, now, None);
+            self.read_since_empty = 0;
         } else if let Some(piece) = piece {
             self.count_rest(now, socket, piece.len);
         }
@@ -295,12 +310,16 @@ impl Input {
     /// bytes. Whatever lies behind the bytes that a peek has counted came after that peek.
     #[cold]
     fn count_rest(&mut self, now: Now, socket: &mut impl Socket, len: usize) {
+        self.read_since_empty += len;
+        if self.read_since_empty >= COUNTED_BYTES_MAX && self.counted.is_none() {
+            self.closed_until = now.instant;
+        }
         if let Some((left, at)) = &mut self.counted {
             *left = left.saturating_sub(len);
             if *left > 0 {
                 return;
             }
-            (self.empty_at, self.counted) = (*at, None);
+            (self.empty_at, self.counted, self.read_since_empty) = (*at, None, 0);
         }
         // With another carrier, or around a move, a peek may not see all that has come.
         if *socket.carrier() == Carrier::Tcp && self.passage.is_none() {
@@ -381,22 +400,26 @@ impl Input {
     ) {
         if self.state == InputState::Empty
             && now.since(last_byte) > Timing::new(settings.deadline).wire_margin()
+            && !socket.carrier().is_udp()
         {
-            self.withhold(last_byte..socket.instant() + round_trip + GLANCE_MAX);
+            // They would have waited for their round trip at a prompt node too.
+            let opened_at = socket.instant() + GLANCE_MAX;
+            self.withhold(last_byte..opened_at + round_trip, opened_at.since(last_byte));
         }
     }
 
-    /// Notes that what comes by the end of this `time` may have waited in its station since its start.
-    pub(crate) fn withhold(&mut self, time: Range<Instant>) {
-        let is_over = self.empty_at.instant >= self.withheld.end;
-        let start = if is_over { time.start } else { time.start.min(self.withheld.start) };
-        self.withheld = start..time.end.max(self.withheld.end);
+    /// Notes that what comes by the end of this `time` may have waited in its station since its start,
+    /// though for no longer than `wait_max`.
+    pub(crate) fn withhold(&mut self, time: Range<Instant>, wait_max: Duration) {
+        self.withheld.retain(|it| self.empty_at.instant < it.0.end);
+        self.withheld.push((time, wait_max));
     }
 
     /// Since when bytes may have been waiting that came no earlier than `at`.
     #[inline]
     pub(crate) fn waits_from(&self, at: Instant) -> Instant {
-        if at < self.withheld.end { at.min(self.withheld.start) } else { at }
+        let waits = self.withheld.iter().filter(|(time, _)| at < time.end);
+        waits.map(|(time, wait_max)| time.start.max(at - *wait_max)).fold(at, Instant::min)
     }
 
     /// Keeps what makes no whole frame, and says when the read's last byte came.
@@ -435,6 +458,20 @@ impl Input {
             self.partial_since = self.partial_since.min(now);
         }
         last_byte
+    }
+}
+
+impl Dated<'_> {
+    /// Has it count as having come at that `date`, if that is earlier.
+    pub(crate) fn backdate(&mut self, date: Instant) {
+        if date < self.at.instant {
+            self.waits_from = date;
+            // The polls behind a logged write wait until it can no longer leave, so that must not seem early.
+            if !self.is_logged {
+                self.early_ms = self.early_ms.max(millis_up(self.came_at.since(date)));
+                self.at.instant = date;
+            }
+        }
     }
 }
 

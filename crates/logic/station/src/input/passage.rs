@@ -38,8 +38,6 @@ struct ExpectedBytes {
     /// Where they end, and a time before the first unread one came.
     end: u64,
     unread: Option<Now>,
-    /// A time before any further one can have come, until the station's own have left no gap here.
-    unpassed: Option<Now>,
 }
 
 /// An [`Input`] in a snapshot.
@@ -141,7 +139,6 @@ impl Input {
             read: 0,
             end: 0,
             unread: None,
-            unpassed: Some(now.back_at(at)),
         });
         self.passage = Some(Box::new(CarriedInput {
             held: saved.pieces.into_iter().map(piece).collect(),
@@ -173,7 +170,6 @@ impl Input {
         // Their station may have repeated them meanwhile.
         let is_unread = bytes.end > it.read;
         (it.end, it.unread) = (bytes.end, it.unread.or(is_unread.then_some(at)));
-        it.unpassed = it.unpassed.and(Some(at));
         Ok(true)
     }
 
@@ -243,7 +239,7 @@ impl CarriedInput {
         is_empty: bool,
         socket: &mut impl Socket,
     ) {
-        let Some(ExpectedBytes { read, end, unread, unpassed, .. }) = &mut self.stragglers else {
+        let Some(ExpectedBytes { read, end, unread, .. }) = &mut self.stragglers else {
             return;
         };
         let are_stragglers = read < end;
@@ -251,11 +247,6 @@ impl CarriedInput {
         if are_stragglers {
             // With two segments unacknowledged, a station repeats the second within two round trips.
             socket.acknowledge();
-        } else if read > end && unpassed.is_some() {
-            // What fills a gap has been sent before, and so may have lain at the former node.
-            let has_had_gap = socket.state().reordered > 0;
-            *unread = unread.or(unpassed.filter(|_| has_had_gap));
-            unpassed.take_if(|_| !has_had_gap || is_empty && !lacks_bytes(socket));
         }
         if let Some((piece, at)) = piece.zip(*unread) {
             (piece.empty_at, piece.received.last_byte) = (at, at.instant);
@@ -286,6 +277,6 @@ fn undated(now: Now, bytes: &[u8]) -> (Piece, Vec<u8>) {
     (Piece { len: bytes.len(), empty_at: now, received, has_moved: false }, bytes.to_vec())
 }
 
-fn lacks_bytes(socket: &mut impl Socket) -> bool {
+pub(crate) fn lacks_bytes(socket: &mut impl Socket) -> bool {
     socket.locate().is_ok_and(|(it, _)| it.announced.wrapping_sub(it.expected).cast_signed() > 0)
 }

@@ -443,6 +443,7 @@ impl Script {
                     self.late.insert(order, Duration::from_micros(late_us.into()));
                 }
                 RequestEvent::Ignored(write) => self.ignored.push(write.tag),
+                RequestEvent::AnsweredLate(write) => self.ignored.retain(|&it| it != write.tag),
                 RequestEvent::FollowUp(it) => {
                     self.sequels.push((
                         self.order_of(it.requester).id(),

@@ -142,7 +142,7 @@ impl Network for StationSockets {
                 return self.registry.register(&mut SourceFd(&socket), token, Interest::READABLE);
             }
         };
-        let interest = Interest::READABLE | Interest::WRITABLE;
+        let interest = Interest::READABLE | Interest::WRITABLE | Interest::PRIORITY;
         self.registry.register(&mut SourceFd(&stream), EventSource::Station(slot).into(), interest)
     }
 

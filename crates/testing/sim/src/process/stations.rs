@@ -16,7 +16,10 @@ impl System<'_> {
         let end = self.env.connections[connection].end_in(self.caller.process)?.borrow();
         let (hung_up, is_broken) = (end.has_ended() || end.is_broken, end.is_broken);
         let slot = end.slot.filter(|_| hung_up || !end.inbox.is_empty())?;
-        Some(Ready::Station(slot, StationNews { is_readable: true, hung_up, is_broken }))
+        Some(Ready::Station(
+            slot,
+            StationNews { is_readable: true, hung_up, is_broken, is_urgent: false },
+        ))
     }
 
     pub(super) fn follow_calls(&mut self, sessions: &mut Sessions) {

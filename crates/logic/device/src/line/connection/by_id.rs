@@ -9,6 +9,7 @@ use qgate_modbus::{Frame, HEADER_LEN};
 use qgate_types::Instant;
 
 use super::DeviceConnection;
+use crate::border::RequestEvent;
 use crate::line::codec::{self, Garbled, Parsed};
 use crate::line::flight::Flight;
 use crate::line::health::Trouble;
@@ -141,6 +142,8 @@ impl DeviceConnection {
             None => *stray = Some(reply.transaction),
         }
         self.unanswered.note_stray_reply(reply.pdu);
+        let answered = self.unanswered.take_answered(reply.transaction);
+        step.output.requests.extend(answered.map(RequestEvent::AnsweredLate));
         let mut owner = None;
         acknowledged.follow(reply.pdu, |it| it.0 == reply.transaction, |it| owner = Some(it.1));
         owner

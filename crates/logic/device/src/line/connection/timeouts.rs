@@ -44,7 +44,11 @@ impl DeviceConnection {
             }
             Job::Write(permit, _) => {
                 let seemed_alive = !step.profile.units.is_failing(unit);
-                self.unanswered.push(permit, self.stream.written, seemed_alive);
+                self.unanswered.push(
+                    (permit, flight.transaction),
+                    self.stream.written,
+                    seemed_alive,
+                );
             }
             _ => {}
         }
