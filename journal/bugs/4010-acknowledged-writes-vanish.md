@@ -27,9 +27,9 @@ The simulator's `Accounted` began with the writes that a process had read, and s
 There is one exit, in `shard/src/stations/closing.rs`. [Its journal](../one-exit-for-input.md) has the design.
 
 ## Test
-- `planned_stop_discards_writes` and `lost_address_discards_writes` leave 1.2 MB in one socket, and writes in waiting connections. The second has UDP and TLS too. Each demands the exact number.
+- `planned_stop_discards_writes` and `lost_address_discards_writes` leave 1.2 MB in one socket, and writes in waiting connections. The second has UDP and TLS too. Each demands the exact number. Before the fix the chain knew 1,031 of 200,200, and 340 of 102,080.
 - Three tests in `shard/src/stations/tests.rs` cover a release, a removed port and a frame that the input's end cuts.
-- `Accounted` now begins with what TCP has acknowledged.
+- `Accounted` now begins with what TCP has acknowledged. The planted bug `parcels-pass-for-adopted` is for it.
 
 ## Cost
 A stopping node now refuses and closes the connections at its own address as soon as its last cell's turn comes, where they used to hang until its exit. A stop takes one more flush. A closed port costs two more system calls, and a moved connection one message to each peer.

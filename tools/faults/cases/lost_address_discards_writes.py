@@ -8,7 +8,6 @@ Right: the chain logs or counts every one of those writes. In the control they g
 
 import contextlib
 import socket
-import ssl
 from signal import SIGCONT, SIGSTOP
 
 from ...blackbox.wire import Frame
@@ -17,30 +16,23 @@ from ..case import Expect, require, shell, within
 from ..modbus import Device, Station, read, write
 from ..network import inside, plug
 from ..plant import FLOOR, NETWORK_DEVICE, PATIENCE, PORT, Plant, cell, controller
-from .moved_tls_port_writes_to_former_device import CERTIFICATES
+from ..secure_station import TLS_PORT, certify
 
 BUG = 4010
 EXPECT = Expect.SOUND
 FLOATING = ("10.9.0.50", 502)
-TLS_PORT = 6802
 
 
 def run(trigger: bool) -> None:
     plug("plc", f"{NETWORK_DEVICE[0]}/24")
     Device(NETWORK_DEVICE, "plc")
-    settings = f'floating_address = "{FLOATING[0]}"\nudp_stations = true'
-    plant = Plant(
-        cell(controllers=controller(address=NETWORK_DEVICE, settings=settings)), on_network=True
-    )
-    shell(CERTIFICATES, cwd=plant.folder)
-    plant.edit("deadline_ms", 'station_ca = "ca.pem"\ndeadline_ms')
-    require(plant.edit("udp_stations", f"tls_port = {TLS_PORT}\nudp_stations"), "init refused")
+    context, authority = certify()
+    settings = f'floating_address = "{FLOATING[0]}"\nudp_stations = true\ntls_port = {TLS_PORT}'
+    oven = controller(address=NETWORK_DEVICE, settings=settings)
+    plant = Plant(cell(controllers=oven), f"deadline_ms = 1000\n{authority}", on_network=True)
     for node in plant.nodes:
         make_room(node)
     plant.start_all()
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.load_cert_chain(plant.folder / "hmi.pem")
 
     def holder(other_than: str = "") -> str | None:
         with contextlib.suppress(OSError):

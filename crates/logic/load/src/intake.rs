@@ -9,10 +9,9 @@
 //! A connection's polls go on together, which may be more than a turn can afford. The next turns then
 //! take on so many fewer.
 //!
-//! A deferred poll is never dropped for the loop's sake. Its station waits for it, and so slows down
-//! until the loop keeps up. One that doesn't wait has its further polls refused, since a full connection
-//! isn't read, and its writes would grow old. Hosts take turns, and so do each host's ports, so a flood
-//! delays others by one connection at a time.
+//! A station waits for a deferred poll, and so slows down until the loop keeps up. One that doesn't wait
+//! loses such polls instead, since they would grow stale and hold up its writes. Hosts take turns, and so
+//! do each host's ports, so a flood delays others by one connection at a time.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -36,7 +35,7 @@ const TURN_PERCENT: u32 = 3;
 const LATE_PERCENT: u32 = 12;
 /// A turn that has had its polls lets requests gather in their sockets for this many.
 const GATHERING_PERCENT: u32 = 18;
-/// A pressed loop takes no further poll from a connection with so many open. The Modbus messaging guide allows 16.
+/// No station that waits for its answers has so many polls open. The Modbus messaging guide allows 16.
 const OPEN_POLLS_MAX: usize = 64;
 /// Of this many connections whose polls go on, all but one may be such as have a write behind those.
 const RESUMED_PER_ROUND: u32 = 4;
@@ -186,8 +185,8 @@ impl Intake {
         self.turn.polls as f32 + self.excess < self.quota
     }
 
-    /// Whether to refuse the polls of a connection that has so many `open`.
-    pub fn refuses_polls(&self, open: usize) -> bool {
+    /// Whether a connection with so many polls `open` shows that deferring doesn't slow its station down.
+    pub fn has_too_many_polls(&self, open: usize) -> bool {
         open >= OPEN_POLLS_MAX && self.is_pressed()
     }
 

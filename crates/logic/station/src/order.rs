@@ -291,6 +291,15 @@ impl Session {
         })
     }
 
+    /// Gives up the polls that the loop has deferred, and says whether there were any.
+    pub fn give_up_deferred_polls(&mut self) -> bool {
+        let has_any = self.defers_polls && self.ring.has(Phase::WaitingPoll);
+        while let Some(place) = self.ring.first(Phase::WaitingPoll).filter(|_| has_any) {
+            self.ring.set(place, FrameState::LostPoll);
+        }
+        has_any
+    }
+
     /// How many of its polls have yet to end.
     pub fn open_polls(&self) -> usize {
         self.ring.open() - self.ring.open_writes()

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 
-use qgate_config::{Cell, Plant};
+use qgate_config::{Cell, Entrance, Plant};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::Error;
@@ -36,8 +36,16 @@ pub fn files_needed(plant: &Plant, node: &str) -> usize {
     const RESERVED_PER_CELL: usize = 4;
     const RESERVED_PER_CONTROLLER: usize = 3;
 
-    let per_cell =
-        |cell: &Cell| RESERVED_PER_CELL + RESERVED_PER_CONTROLLER * cell.controllers.len();
+    let per_cell = |cell: &Cell| {
+        let entrances =
+            cell.controllers.iter().flat_map(|it| plant.node(node).map(|node| it.entrances(node)));
+        // TLS has a listener and a doorbell.
+        let beside_tcp =
+            |it: Entrance| usize::from(it.takes_udp) + 2 * usize::from(it.tls_port.is_some());
+        RESERVED_PER_CELL
+            + RESERVED_PER_CONTROLLER * cell.controllers.len()
+            + entrances.flatten().map(beside_tcp).sum::<usize>()
+    };
     let own = RESERVED
         + plant.cells_of(node).map(per_cell).sum::<usize>()
         + qgate_pass::Passer::files_max(plant, node);
@@ -58,6 +66,26 @@ pub(crate) fn room_for_stations(setup: &Setup, limit: usize) -> Result<usize, Er
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_listener_of_udp_or_tls_needs_its_own_files() {
+        let needed = |controller| {
+            let node = qgate_config::Node { name: "a".into(), ..Default::default() };
+            let nodes = ["a", "b", "c"].map(Into::into);
+            let cell = Cell { nodes, controllers: vec![controller], ..Default::default() };
+            files_needed(&Plant { nodes: vec![node], cells: vec![cell], ..Default::default() }, "a")
+        };
+        let plain = qgate_config::Controller {
+            floating_address: Some([10, 0, 0, 1].into()),
+            ..Default::default()
+        };
+        let full = qgate_config::Controller {
+            udp_stations: Some(true),
+            tls_port: Some(802),
+            ..plain.clone()
+        };
+        assert_eq!(needed(full), needed(plain) + 6);
+    }
 
     #[test]
     fn the_table_of_descriptors_need_never_grow_again() {

@@ -127,12 +127,16 @@ impl Keeper {
         let ways =
             self.peers.iter().map(|(&own, peers)| (own, [0, 1].map(|it| way_to(peers.get(it)))));
         let ways = BTreeMap::from_iter(ways);
-        for own in self.ways.keys().chain(ways.keys()) {
-            if self.ways.get(own) != ways.get(own) {
-                _ = sys::set_in_map(&self.table.ways, &own.octets(), ways.get(own));
+        for own in Vec::from_iter(self.ways.keys().chain(ways.keys()).copied()) {
+            let way = ways.get(&own);
+            // One that fails is tried again at the next look.
+            if self.ways.get(&own) != way
+                && sys::set_in_map(&self.table.ways, &own.octets(), way).is_ok()
+            {
+                self.ways.remove(&own);
+                self.ways.extend(way.map(|it| (own, *it)));
             }
         }
-        self.ways = ways;
     }
 
     fn way_to(&self, peer: IpAddr) -> Option<Way> {

@@ -38,6 +38,8 @@ pub(super) struct Lapses {
     started_at: WallTime,
     /// What the file has.
     saved: String,
+    /// The last try to change that has failed.
+    is_unsaved: bool,
 }
 
 #[derive(Default)]
@@ -115,7 +117,11 @@ pub(super) fn follow(node: &mut Supervisor) {
         account.send(node, &cell.name);
     }
     // A failure is tried again at the next call.
-    _ = lapses.save(node.store().dir());
+    let saved = lapses.save(node.store().dir());
+    if let (false, Err(error)) = (std::mem::replace(&mut lapses.is_unsaved, saved.is_err()), saved)
+    {
+        tracing::warn!("can't save what it knows of bypasses, which a restart would lose: {error}");
+    }
     node.lapses = lapses;
 }
 

@@ -102,6 +102,19 @@ fn polls_give_way_before_writes() {
     });
 }
 
+/// Bug 4012. The stations send four polls for each write, and never wait for an answer.
+#[test]
+fn stale_polls_crowd_no_writes_out() {
+    [1.0, 1.5, 2.5].into_par_iter().for_each(|load| {
+        let mut world = hall(0, load * BEST_RATE, 0.8, CPU_COST);
+        world.run_for(ms(1_100));
+        let span = run(&mut world, ms(500));
+        let history = passes(world);
+        let (_, answered) = served(&history, &span, true);
+        assert!(2.0 * answered > 0.7 * BEST_RATE, "{answered} in half a second, at {load}");
+    });
+}
+
 /// Behind a backlog each write leaves at its last moment, just as the fence closes.
 #[test]
 fn a_controller_that_is_offered_too_much_works_flat_out_and_keeps_its_connection() {
@@ -285,4 +298,21 @@ fn stations_that_poll_too_much_are_slowed_down_and_then_catch_up() {
         assert_eq!(hall.polls_due(), 0);
         hall.check();
     });
+}
+
+#[test]
+fn stations_that_wait_lose_no_poll_even_with_three_times_the_usual_window() {
+    let mut hall = Waiting::new(0, 48);
+    hall.stations.iter_mut().step_by(7).for_each(|(_, [_, polls])| *polls = 3 * 48);
+    hall.scan(0, 1_500);
+    assert_eq!(hall.polls_due(), 0);
+    hall.world.run_for(ms(1_000));
+    let requests = &hall.world.history().requests;
+    for poll in requests.iter().filter(|it| !it.is_write && it.answer().is_none()) {
+        assert!(poll.dated.is_some(), "{poll:?} was refused");
+        // Only a later write of its own connection may cost a poll its answer, as in bug 501.
+        let open = poll.sent..poll.replies.first().expect("each poll ends").0;
+        let mut own = requests.iter().filter(|it| it.connection() == poll.connection());
+        assert!(own.any(|it| it.is_write && open.contains(&it.sent)), "no write passed {poll:?}");
+    }
 }

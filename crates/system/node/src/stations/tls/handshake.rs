@@ -48,6 +48,8 @@ impl Handshake {
                 self.records.tcp.acknowledge();
                 return Stage::Proved;
             }
+            // Its station has proved itself and sent a request, whatever has followed that.
+            Err(_) if !self.records.plain.is_empty() => return Stage::Proved,
             // Health checks connect and hang up.
             Ok(_) if self.records.has_ended => return Stage::Over,
             Ok(has_more) => self.is_readable = has_more,

@@ -30,6 +30,8 @@ pub(crate) struct TlsStation {
     pub(super) is_void: bool,
     /// What is still read is only counted.
     is_shut: bool,
+    /// It waits until the requests that came ahead of it have been read.
+    failure: Option<io::Error>,
     /// None of its requests came before this.
     pub(crate) greeted_at: Now,
     /// It answered probes during its handshake until this.
@@ -58,6 +60,7 @@ impl TlsStation {
             port,
             is_void: false,
             is_shut: false,
+            failure: None,
             greeted_at,
             seen_until,
             encrypted,
@@ -119,9 +122,11 @@ impl Socket for TlsStation {
     }
 
     fn receive(&mut self, buffer: &mut [u8], empty_at: Now, now: Now) -> io::Result<Received> {
-        let filled = self.fill(buffer.len());
-        if !self.is_shut || self.records.plain.is_empty() {
-            filled?;
+        if self.failure.is_none() {
+            self.failure = self.fill(buffer.len()).err();
+        }
+        if let Some(error) = self.failure.take_if(|_| self.records.plain.is_empty()) {
+            return Err(error);
         }
         let Records { ref tcp, ref mut plain, stamp, has_tail, has_ended, .. } = self.records;
         let len = plain.len().min(buffer.len());
