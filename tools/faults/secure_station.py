@@ -13,6 +13,15 @@ from .plant import PATIENCE
 TLS_PORT, TIMEOUT = 6802, 0.5
 
 
+def certify() -> tuple[ssl.SSLContext, str]:
+    """A station's certificate, and the plant file's line for its authority."""
+    shell(CERTIFICATES, cwd=(keys := folder()))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(keys / "hmi.pem")
+    return context, f'station_ca = "{keys}/ca.pem"'
+
+
 class SecureStation:
     """It sends the last flight of its handshake together with its first request."""
 
@@ -44,11 +53,8 @@ class SecureStation:
 
 class SecureSite(Abandoning):
     def __init__(self, settings: str = "") -> None:
-        shell(CERTIFICATES, cwd=(keys := folder()))
-        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.context.check_hostname, self.context.verify_mode = False, ssl.CERT_NONE
-        self.context.load_cert_chain(keys / "hmi.pem")
-        super().__init__(f"tls_port = {TLS_PORT}\n{settings}", f'station_ca = "{keys}/ca.pem"')
+        self.context, authority = certify()
+        super().__init__(f"tls_port = {TLS_PORT}\n{settings}", authority)
         require(within(PATIENCE, lambda: self.connect().ask(write(1, 5))), "no write was taken")
 
     def connect(self) -> SecureStation:
