@@ -43,9 +43,13 @@ class Keeping:
         """Waits until one node has led and held the floating address for a second."""
 
         def look() -> str | None:
-            paint = self.plant.status()["cells"][0]
-            holders = {it["address"]: it["holder"] for it in paint["addresses"]}
-            return str(paint["leader"] or "") if holders.get(FLOATING[0]) == paint["leader"] else ""
+            if not self.plant.is_healthy():
+                return None
+            for paint in self.plant.status()["cells"]:
+                for it in paint["addresses"]:
+                    if it["address"] == FLOATING[0] and it["holder"] == paint["leader"]:
+                        return str(it["holder"] or "")
+            return None
 
         def lasts() -> str | None:
             node = look()

@@ -6,7 +6,6 @@ file, which no other load changes. In the control the last revision only changes
 """
 
 import re
-import time
 
 from ..case import Expect, require, shell, verdict
 from ..modbus import Device, receive, write
@@ -45,8 +44,10 @@ def run(trigger: bool) -> None:
 
     def reads() -> int:
         require(plant.takes(write(0)), "a write was not confirmed")
-        time.sleep(2)
+        # A search reads again what a running node changes under it.
+        plant.stop_all()
         counts = shell("$QGATE log a --last 20 > /dev/null; cat /proc/$$/io", cwd=plant.folder)
+        plant.start_all()
         return int(re.findall(r"syscr: (\d+)", counts)[0])
 
     for number in range(REVISIONS):
@@ -55,4 +56,4 @@ def run(trigger: bool) -> None:
     before = reads()
     revise(REVISIONS, controller("mixer", MIXER, PORT + 1) if trigger else "")
     after = reads()
-    verdict(after > before * 1.5, f"the search made {before} reads, and then {after}")
+    verdict(after > before * 1.7, f"the search made {before} reads, and then {after}")
