@@ -13,7 +13,7 @@ The thread for other protocols had its own look-up, its own clock and its own co
 - Each errand brings back the chain's addresses, and a cell with named devices gets one every 250 ms. A connection ends before its next lease if its address is no longer the chain's, so none begins at an old one.
 - The node gives the thread the time that its cells go by.
 - Each packet is charged 114 bytes more. For TCP the kernel counts the segments of the controller's socket, acknowledgements included.
-- One function checks both ends of a connection for a guarded Modbus port, at its start and after each change.
+- One function checks both ends of a connection for a guarded Modbus port, at its start and after each change. Nothing goes to one. A first version refused the controller's whole call, which would also have stopped harmless reports that need no answer.
 
 Fixing the address only with the first lease would need no regular errand. But a connection with no way would then be logged before it was refused.
 

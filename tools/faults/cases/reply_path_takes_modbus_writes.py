@@ -2,7 +2,7 @@
 another). The meter's host, which is no station, then sends a write to the sender of the poll.
 
 The right result is that the write doesn't reach the oven's Modbus port, and that `status` counts the
-call that it has blocked.
+way back as blocked.
 """
 
 import contextlib
@@ -51,9 +51,10 @@ def run(trigger: bool) -> None:
     plant.start_all()
     require(within(PATIENCE, lambda: poll(1)), "the oven can't reach the meter")
     if trigger:
-        require(within(PATIENCE, lambda: poll(2) or is_counted()), "its call has vanished")
+        require(within(PATIENCE, lambda: poll(2)), "its call has vanished")
     forbidden = write(4711, 40)
     for sender in senders.values():
         meter.sendto(Frame(3, 1, forbidden).encode(), sender)
     has_run = within(3, lambda: forbidden in written)
-    verdict(has_run, f"a write from a host without rights ran: {has_run}")
+    is_silent = trigger and not within(10, is_counted)
+    verdict(has_run or is_silent, f"the write ran: {has_run}; `status` is silent: {is_silent}")

@@ -21,14 +21,15 @@ const FRAGMENT_BYTES: usize = 1440;
 pub(crate) struct Datagrams {
     /// How many it has sent on, in both directions. The count wraps.
     pub(crate) packets: u32,
-    caller: SocketAddr,
+    /// The caller, unless its answers are dropped.
+    answers_to: Option<SocketAddr>,
     waiting: VecDeque<Vec<u8>>,
     used_at: Instant,
 }
 
 impl Datagrams {
-    pub(crate) fn new(now: Instant, caller: SocketAddr) -> Self {
-        Self { packets: 0, caller, waiting: VecDeque::new(), used_at: now }
+    pub(crate) fn new(now: Instant, answers_to: Option<SocketAddr>) -> Self {
+        Self { packets: 0, answers_to, waiting: VecDeque::new(), used_at: now }
     }
 
     /// Takes one of the caller's, which all come by the door's socket.
@@ -54,9 +55,11 @@ impl Datagrams {
         match called.read(buffer).map_err(|error| error.kind()) {
             Ok(len) => {
                 self.count(len);
-                moved[CALLED] +=
-                    door.send_to(&buffer[..len], &self.caller.into()).unwrap_or(0) as u64;
-                self.used_at = now;
+                if let Some(caller) = self.answers_to {
+                    moved[CALLED] +=
+                        door.send_to(&buffer[..len], &caller.into()).unwrap_or(0) as u64;
+                    self.used_at = now;
+                }
                 Progress::Busy
             }
             Err(ErrorKind::WouldBlock) if !self.waiting.is_empty() => Progress::Busy,

@@ -13,7 +13,7 @@ use socket2::Socket;
 use crate::Surroundings;
 use crate::datagrams::Datagrams;
 use crate::errand::{Ending, Opening};
-use crate::plan::{Device, DoorId, Plan};
+use crate::plan::{Course, Device, DoorId, Plan};
 use crate::remains::Remains;
 use crate::stream::Stream;
 
@@ -56,7 +56,7 @@ pub(crate) struct Flow {
 pub(crate) struct Call {
     pub(crate) door: DoorId,
     pub(crate) caller: SocketAddr,
-    pub(crate) target: SocketAddr,
+    pub(crate) course: Course,
     pub(crate) device: Arc<Device>,
     /// When the caller's right ends, in microseconds of Unix time.
     pub(crate) until_us: i64,
@@ -65,7 +65,6 @@ pub(crate) struct Call {
 
 /// The way to the controller.
 pub(crate) struct Path {
-    pub(crate) address: IpAddr,
     cover: Cover,
     route: Route,
     interface: Option<std::num::NonZeroU32>,
@@ -90,14 +89,14 @@ impl Path {
             (Way::Only(interface), _) | (_, &Route::Fenced(interface)) => Some(interface),
             (Way::Any, _) => None,
         };
-        Some(Self { address, cover, route, interface })
+        Some(Self { cover, route, interface })
     }
 }
 
 impl Call {
     pub(crate) fn opening(&self, plan: &Plan) -> Opening {
         let DoorId { port, is_outbound, .. } = self.door;
-        let (ends, own) = ([self.caller, self.target], self.controllers_side());
+        let (ends, own) = ([self.caller, self.course.target], self.controllers_side());
         Opening {
             transport: port.transport,
             is_outbound,
@@ -121,7 +120,10 @@ impl Flow {
     pub(crate) fn new(now: Instant, call: Call, near: Arc<Socket>, expires: Instant) -> Self {
         let payload = match call.door.is_tcp() {
             true => Payload::Stream(Stream::default()),
-            false => Payload::Datagrams(Datagrams::new(now, call.caller)),
+            false => {
+                let answers_to = (!call.course.is_one_way).then_some(call.caller);
+                Payload::Datagrams(Datagrams::new(now, answers_to))
+            }
         };
         Self { call, near, far: None, payload, moved: [0; 2], charged: (0, 0), expires }
     }
@@ -143,7 +145,8 @@ impl Flow {
         expires: Instant,
         watch: impl FnOnce(&Socket) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (Call { door, target, path, .. }, is_first) = (&self.call, self.far.is_none());
+        let (Call { door, course: Course { target, .. }, path, .. }, is_first) =
+            (&self.call, self.far.is_none());
         let far = match &mut self.far {
             Some(far) => far,
             none => &*none.insert(door.socket_for(*target, !door.is_outbound)?),

@@ -51,6 +51,15 @@ pub(crate) struct Device {
     pub(crate) mbit_s: u16,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Course {
+    /// Where the controller is.
+    pub(crate) place: IpAddr,
+    pub(crate) target: SocketAddr,
+    /// Whether the target's datagrams are dropped.
+    pub(crate) is_one_way: bool,
+}
+
 pub(crate) fn doors(plant: &Plant, node: &str) -> BTreeMap<DoorId, Door> {
     let mut doors = BTreeMap::new();
     for cell in plant.cells_of(node) {
@@ -102,18 +111,20 @@ impl Plan {
         }
     }
 
-    /// Where `device` is, and where a call at its door leads. Bytes pass both ways, so there is no
-    /// way if either end may be a guarded Modbus port.
+    /// Where a call at a door of `device` leads. Nothing may go to what may be a guarded Modbus port,
+    /// so a caller at one gets no answers, and no handshake.
     pub(crate) fn way(
         &self,
         places: &Places,
         (id, device): (DoorId, &Device),
         caller: SocketAddr,
-    ) -> Option<(IpAddr, SocketAddr)> {
+    ) -> Option<Course> {
         let place = places.of(&device.address, &device.name_in_chain)?;
         let target = SocketAddr::new(if id.is_outbound { id.host } else { place }, id.port.number);
-        let is_guarded = [caller, target].iter().any(|&it| places.may_take_modbus(&self.plant, it));
-        (!is_guarded).then_some((place, target))
+        let [is_one_way, is_guarded] =
+            [caller, target].map(|it| places.may_take_modbus(&self.plant, it));
+        let is_barred = is_guarded || is_one_way && id.is_tcp();
+        (!is_barred).then_some(Course { place, target, is_one_way })
     }
 }
 
@@ -188,7 +199,7 @@ mod tests {
             let way = |(&id, door): (_, &Door)| {
                 plan.way(&Places::default(), (id, &door.devices[0]), caller.parse().unwrap())
             };
-            Vec::from_iter(plan.doors.iter().map(|it| Some(way(it)?.1)))
+            Vec::from_iter(plan.doors.iter().map(|it| Some(way(it)?.target)))
         };
         assert_eq!(targets_of("127.0.0.1:502"), [None, None]);
         let targets = targets_of("10.0.1.20:502");

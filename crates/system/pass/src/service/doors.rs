@@ -50,8 +50,7 @@ impl Service {
 
     /// Whether a new call would go where this one does.
     pub(super) fn has_way(&self, call: &Call) -> bool {
-        let way = self.plan.way(&self.places, (call.door, &call.device), call.caller);
-        way == Some((call.path.address, call.target))
+        self.plan.way(&self.places, (call.door, &call.device), call.caller) == Some(call.course)
     }
 
     pub(super) fn follow_addresses(&mut self) {
@@ -109,6 +108,9 @@ impl Service {
         let judged = self.judge(door, caller);
         let call =
             judged.inspect_err(|&obstacle| self.count_blocked(door, caller, obstacle)).ok()?;
+        if call.course.is_one_way {
+            self.count_blocked(door, caller, Obstacle::NoWay);
+        }
         self.last_number += 1;
         let (id, now) = (self.last_number, now());
         self.ledgers
@@ -125,9 +127,9 @@ impl Service {
         let (device, until_us) = right.filter(|it| time_us < it.1).ok_or(Obstacle::Denied)?;
         let way = self.plan.way(&self.places, (door, device), caller);
         let is_held = self.addresses.state(device.floating).is_held();
-        let (place, target) = way.filter(|_| is_held).ok_or(Obstacle::NoWay)?;
-        let path = Path::to(place, &self.surroundings).ok_or(Obstacle::NoWay)?;
-        let call = Call { door, caller, target, device: device.clone(), until_us, path };
+        let course = way.filter(|_| is_held).ok_or(Obstacle::NoWay)?;
+        let path = Path::to(course.place, &self.surroundings).ok_or(Obstacle::NoWay)?;
+        let call = Call { door, caller, course, device: device.clone(), until_us, path };
         self.limits.admit(now(), caller.ip()).then_some(call).ok_or(Obstacle::TooMany)
     }
 
