@@ -89,7 +89,7 @@ fn a_lots_tag_gives_its_period_with_each_change_and_each_failed_write() {
                 "2 changes to 1 value.",
                 "8 in all. Not carried out: 2. Doubtful: 1.",
                 "Intact.",
-                "180.0 °C since 09:00:10, batch 10.0.0.7 uncertain an earlier write got no answer, and may have run after this one (record 40010); last confirmed 175.0 °C 175.0 to 182.5 °C 2 or more",
+                "180.0 °C since 09:00:10, batch 10.0.0.7 uncertain an earlier write had not been answered, and may have run after this one (record 40010); last confirmed 175.0 °C 175.0 to 182.5 °C 2 or more",
                 "7 since 09:00:10, batch 10.0.0.7 0 Plots",
                 "09:01:20 setpoint oven 180.0 °C → 182.5 °C batch 10.0.0.7",
                 "09:01:31 setpoint = 250.0 °C oven dropped: no quorum &lt;b&gt; 10.0.0.7",

@@ -49,7 +49,10 @@ impl LastValues {
         *addresses += read.map_or(0, |read| read.count() as usize);
         values.add_later(&write, &entry.resolution);
         let unanswered = self.unanswered.entry(entry.cell.clone()).or_default();
-        values.blur(&write, &unanswered.follow(&write, &entry.resolution, values.wiring()));
+        values.blur(
+            &write,
+            &unanswered.follow((entry.index, &write, &entry.resolution), values.wiring()),
+        );
         values.blur(&write, entry.is_exposed.then_some(span).as_slice());
         if values.covers(&write, span) {
             *addresses += old.iter().filter(|value| value.is_none()).count();

@@ -231,7 +231,7 @@ impl Reader<'_> {
         write: &Write<'_>,
         resolution: &Resolution,
     ) -> Result<(), Error> {
-        let apply = |ledger: &mut Ledger| ledger.apply_settled(write, resolution.outcome.clone());
+        let apply = |ledger: &mut Ledger| ledger.apply_settled(write, resolution);
         if is_dropped(resolution) && !self.is_of_its_time(&Record::Write(*write)) {
             self.survey.of_other_times += 1;
         } else if self.list_write(index, write, resolution) == Verdict::Done {

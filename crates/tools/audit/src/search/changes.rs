@@ -148,7 +148,7 @@ impl Changes {
             self.unanswered = None;
         }
         if self.unanswered.is_none() && resolved.writes().any(|it| !it.2.had_no_effect(it.1.pdu)) {
-            self.unanswered = Some(Unanswered::before(resolver, resolved));
+            self.unanswered = Some(Unanswered::before(resolver, resolved, wiring));
         }
         let spans = entries.iter().filter_map(|entry| span_of(&entry.write()?));
         let addresses: usize = spans.map(|span| span.count() as usize).sum();
@@ -186,7 +186,10 @@ impl Changes {
                 self.since.add_later(&write, resolution);
                 self.since.blur(&write, shared.get(&linked.index).map_or(&[], Vec::as_slice));
                 if let Some(unanswered) = &mut self.unanswered {
-                    self.since.blur(&write, &unanswered.follow(&write, resolution, wiring));
+                    self.since.blur(
+                        &write,
+                        &unanswered.follow((linked.index, &write, resolution), wiring),
+                    );
                 }
             }
         }

@@ -194,9 +194,9 @@ impl Earlier {
         resolved: &Resolved,
         mut undone: BTreeMap<u64, Vec<Span>>,
     ) {
-        let mut unanswered = Unanswered::before(resolver, resolved);
+        let mut unanswered = Unanswered::before(resolver, resolved, self.values.wiring());
         for (index, write, resolution) in resolved.writes() {
-            let spans = unanswered.follow(&write, resolution, self.values.wiring());
+            let spans = unanswered.follow((index, &write, resolution), self.values.wiring());
             if !spans.is_empty() {
                 undone.entry(index).or_insert(spans);
             }

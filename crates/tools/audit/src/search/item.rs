@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use super::tally::Tallies;
 use super::timeline::{InForce, Timeline};
 use crate::signers::Hex;
+use crate::state::Overlap;
 
 /// One step of a search.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +75,8 @@ pub struct Resolution {
     pub late: Option<Late>,
     /// Set if nothing shows that it arrived in time: how many microseconds late it may have been.
     pub maybe_late_us: Option<u32>,
+    #[serde(default)]
+    pub(crate) overlap: Overlap,
 }
 
 /// How late a write was acknowledged.
@@ -314,14 +317,22 @@ impl Resolution {
 
     /// Whether the controller may have run a later write first.
     ///
-    /// Only an answer shows when a write ran. Any other may have waited in a stalled thread of the
-    /// device while later ones came by another connection, however promptly it arrived.
+    /// Only an answer shows by when a write had run. Until then it may have waited in a stalled thread
+    /// of the device while later ones came by another connection, however promptly it arrived.
     pub fn may_be_overtaken(&self) -> bool {
         self.late.is_some_and(|late| late.overtaken)
+            || self.overlap.overtaken_from.is_some()
             || matches!(
                 self.outcome,
                 Some(Outcome::InDoubt | Outcome::Forwarded { answer: Answer::Unknown, .. })
             )
+    }
+
+    /// Whether no record shows that `request` has ended.
+    pub(crate) fn may_be_running(&self, request: &[u8]) -> bool {
+        let is_put_off = |it| matches!(it, Exception::ACKNOWLEDGE | Exception::GATEWAY_NO_ANSWER);
+        !self.had_no_effect(request)
+            && (self.answer(request).is_none() || self.exception(request).is_some_and(is_put_off))
     }
 
     /// Whether the controller said that it didn't carry out `request`.

@@ -13,6 +13,7 @@ use super::unanswered::Unanswered;
 use crate::cache::RunCache;
 use crate::chain::Chain;
 use crate::error::Error;
+use crate::state::{Overlap, Wiring};
 
 /// A minute of a flooded cell has fewer runs.
 const UNANSWERED_RUNS: usize = 256;
@@ -39,6 +40,10 @@ pub(super) struct Statements {
     maybe_late: Vec<(u64, u32)>,
     /// The writes that were dropped, put in doubt, or forwarded without an answer.
     pub(super) unanswered: Vec<u64>,
+    /// Where a new leader's records begin.
+    terms: Vec<u64>,
+    /// Each series of writes with no other record between.
+    writes: Vec<Range<u64>>,
 }
 
 /// A run, and the [`Resolution`] of each of its records.
@@ -96,7 +101,9 @@ impl Resolver {
 
     /// The unanswered writes of the run that begins at `run`.
     pub(super) fn unanswered(&self, run: u64) -> Result<Arc<Unanswered>, Error> {
-        self.unanswered.get(run, || Ok(Unanswered::of(&self.resolve(self.chain.run(run)?)?)))
+        self.unanswered.get(run, || {
+            Ok(Unanswered::of(&self.resolve(self.chain.run(run)?)?, &Wiring::default()))
+        })
     }
 
     /// Reads every run that may speak of the writes in `run`.
@@ -106,10 +113,23 @@ impl Resolver {
         let later = later.iter().filter(|&&(_, from)| from < next).map(|&(run, _)| run);
         let resolutions = run.range().map(|_| Resolution::default()).collect();
         let mut resolved = Resolved { run, resolutions, disorder: Vec::new() };
+        let (mut read, mut unread) = (Vec::new(), first);
         for index in self.chain.runs(first..next + 1).chain(later) {
-            resolved.apply(&*self.statements(index)?);
+            // A term may begin in any run before a write's first outcome.
+            let skips = unread >= index || resolved.writes().all(|it| it.2.outcome.is_some());
+            for run in self.chain.runs(if skips { index } else { unread }..index + 1) {
+                read.push(self.statements(run)?);
+                resolved.apply(&read);
+            }
+            unread = block_of(index) + BLOCK_RECORDS;
         }
         Ok(resolved)
+    }
+
+    /// The first index of a write that a record from `run` on may give its outcome.
+    pub(super) fn settled_from(&self, run: u64) -> u64 {
+        let later = self.amending.iter().filter(|it| it.0 >= run);
+        later.map(|it| it.1).fold(run.saturating_sub(BLOCK_RECORDS), u64::min)
     }
 
     /// An entry for each record in `run` that settles a write which had been in doubt.
@@ -176,8 +196,14 @@ impl Resolver {
 impl Statements {
     fn of(run: &Records) -> Self {
         let mut all = Self::default();
-        for linked in run.iter().filter(|linked| Category::of(linked.body) != Category::Write) {
+        for linked in run.iter() {
+            if Category::of(linked.body) == Category::Write {
+                let series = all.writes.pop_if(|it| it.end == linked.index);
+                all.writes.push(series.map_or(linked.index, |it| it.start)..linked.index + 1);
+                continue;
+            }
             match linked.record() {
+                Record::Term { .. } => all.terms.push(linked.index),
                 Record::Outcomes(outcomes) => {
                     for (write, outcome) in outcomes.filter(|&(write, _)| write < linked.index) {
                         all.unanswered.extend((!is_answered(&outcome)).then_some(write));
@@ -208,16 +234,27 @@ impl Resolved {
         self.disorder.iter().any(|records| records.contains(&index))
     }
 
-    fn apply(&mut self, statements: &Statements) {
-        let records = self.run.range();
+    /// Takes in the last of the statements that have been `read`.
+    fn apply(&mut self, read: &[Arc<Statements>]) {
+        let (records, Some(statements)) = (self.run.range(), read.last()) else { return };
+        let terms = Vec::from_iter(read.iter().flat_map(|it| &it.terms));
+        let write_after = |index: u64| {
+            let mut all = read.iter().flat_map(|it| &it.writes);
+            all.find(|it| it.end > index + 1).map(|it| it.start.max(index + 1))
+        };
         let place = |write: &u64| records.contains(write).then(|| (write - records.start) as usize);
-        for (_, write, outcome) in &statements.outcomes {
-            let Some(known) = place(write).map(|at| &mut self.resolutions[at].outcome) else {
+        for (at, write, outcome) in &statements.outcomes {
+            let Some(known) = place(write).map(|at| &mut self.resolutions[at]) else { continue };
+            if known.outcome.as_ref().is_some_and(Outcome::is_final) {
                 continue;
-            };
-            if !known.as_ref().is_some_and(Outcome::is_final) {
-                *known = Some(outcome.clone());
             }
+            let overtaken_from = match known.outcome.replace(outcome.clone()) {
+                _ if matches!(outcome, Outcome::Dropped(_)) => None,
+                Some(_) => write_after(*write),
+                None => terms.iter().find(|it| **it > write).and_then(|it| write_after(**it)),
+            };
+            let overtaken_from = overtaken_from.filter(|from| from < at);
+            known.overlap = Overlap { overtaken_from, ended_at: Some(*at) };
         }
         for (write, within_us) in &statements.maybe_late {
             if let Some(place) = place(write) {

@@ -1,14 +1,15 @@
-//! The unanswered writes that a device may run after a later, confirmed one, as in a state.
+//! The commands that a device may run after a later, confirmed one, as in a state.
 
 use std::sync::Arc;
 
-use qgate_chain::{Answer, Outcome, Record, WallTime, Write};
+use qgate_chain::{Record, WallTime, Write};
+use qgate_history::block_of;
 use qgate_modbus::Span;
 
 use super::item::Resolution;
 use super::outcomes::{Resolved, Resolver};
 use crate::error::Error;
-use crate::state::{DELAY_MAX, Wiring};
+use crate::state::{Bits, DELAY_MAX, Deed, Overlap, Wiring};
 
 /// More different ones count as one that may leave anything.
 const WRITES_MAX: usize = 256;
@@ -17,6 +18,8 @@ const WRITES_MAX: usize = 256;
 #[derive(Clone, Default)]
 pub(crate) struct Unanswered {
     writes: Vec<Straggler>,
+    /// Those whose answers are logged only after the next record.
+    under_way: Vec<(Overlap, Straggler)>,
     /// The time of the last one that it knows nothing else of.
     unknown_at: Option<WallTime>,
 }
@@ -30,15 +33,21 @@ struct Straggler {
 
 impl Unanswered {
     /// Those before a run. Damage there may hide any.
-    pub(super) fn before(resolver: &Resolver, resolved: &Resolved) -> Self {
+    pub(super) fn before(resolver: &Resolver, resolved: &Resolved, wiring: &Wiring) -> Self {
         let mut sent = resolved.writes().filter(|it| !it.2.had_no_effect(it.1.pdu));
         let Some((_, Write { time, .. }, _)) = sent.next() else { return Self::default() };
-        let read = Self::read_before(resolver, resolved.run.range().start, time);
-        read.unwrap_or(Self { writes: Vec::new(), unknown_at: Some(time) })
+        let read = Self::read_before(resolver, (resolved.run.range().start, time), wiring);
+        read.unwrap_or(Self { unknown_at: Some(time), ..Self::default() })
     }
 
-    fn read_before(resolver: &Resolver, end: u64, time: WallTime) -> Result<Self, Error> {
+    fn read_before(
+        resolver: &Resolver,
+        (end, time): (u64, WallTime),
+        wiring: &Wiring,
+    ) -> Result<Self, Error> {
         let mut all = Self::default();
+        let twins_from =
+            if wiring.has_twins() { block_of(resolver.settled_from(end)) } else { end };
         for first in Vec::from_iter(resolver.chain.segments(0..end)).into_iter().rev() {
             for (run, scope) in
                 resolver.chain.scopes(first)?.into_iter().rev().filter(|it| it.0 < end)
@@ -46,29 +55,33 @@ impl Unanswered {
                 if time.since(scope.latest) >= DELAY_MAX {
                     return Ok(all);
                 }
-                let own = resolver.unanswered(run)?;
+                let own = match run < twins_from {
+                    true => resolver.unanswered(run)?,
+                    false => Self::of(&resolver.resolve(resolver.chain.run(run)?)?, wiring).into(),
+                };
                 all.unknown_at = all.unknown_at.max(own.unknown_at);
                 own.writes.iter().for_each(|it| all.add(it.clone()));
+                all.under_way
+                    .extend(own.under_way.iter().filter(|it| it.0.reaches(end, true)).cloned());
             }
         }
         Ok(all)
     }
 
-    pub(super) fn of(resolved: &Resolved) -> Self {
+    pub(super) fn of(resolved: &Resolved, wiring: &Wiring) -> Self {
         let mut all = Self::default();
-        resolved.writes().for_each(|(_, write, resolution)| all.note(&write, resolution));
+        resolved.writes().for_each(|it| all.note((it.0, &it.1, it.2), wiring));
         all
     }
 
     /// Takes in the next write, and gives those of its addresses that one of them may change after it.
     pub(crate) fn follow(
         &mut self,
-        write: &Write<'_>,
-        resolution: &Resolution,
+        (index, write, resolution): (u64, &Write<'_>, &Resolution),
         wiring: &Wiring,
     ) -> Vec<Span> {
         let mut undone = Vec::new();
-        if (!self.writes.is_empty() || self.unknown_at.is_some())
+        if (!self.writes.is_empty() || !self.under_way.is_empty() || self.unknown_at.is_some())
             && resolution.answer(write.pdu).is_some()
             && !resolution.had_no_effect(write.pdu)
             && let Some(own) = qgate_modbus::Write::decode(write.pdu)
@@ -78,29 +91,43 @@ impl Unanswered {
                 wiring.first_name(controller) == wiring.first_name(write.controller)
                     && wiring.may_be_one_unit(controller, [*unit, write.unit])
             };
-            let recent = self.writes.iter().filter(|it| is_recent(it.time));
+            let under_way = self.under_way.iter();
+            let under_way =
+                under_way.filter(|it| it.0.reaches(index, it.1.command.0 != write.controller));
+            let recent =
+                self.writes.iter().chain(under_way.map(|it| &it.1)).filter(|it| is_recent(it.time));
             let others = recent.map(|it| &*it.command).filter(reaches);
-            let others = Vec::from_iter(others.filter_map(|it| qgate_modbus::Write::decode(&it.2)));
-            let may_change = |it: &Span| {
+            let others = Vec::from_iter(others.map(|it| Deed::Write(it.2.clone(), None)));
+            let may_change = |&Span { table, start, .. }: &Span| {
+                let mut left = others.iter().filter_map(|other| other.leaves_at(table, start));
                 self.unknown_at.is_some_and(is_recent)
-                    || others.iter().any(|other| {
-                        other.span.overlaps(it) && other.left_at(it.start) != own.left_at(it.start)
-                    })
+                    || left.any(|it| it != own.left_at(start).map(Bits::whole))
             };
             let Span { table, start, last } = own.span;
             undone.extend((start..=last).map(|at| Span::new(table, at, 1)).filter(may_change));
         }
-        self.note(write, resolution);
+        self.note((index, write, resolution), wiring);
         undone
     }
 
-    fn note(&mut self, write: &Write<'_>, resolution: &Resolution) {
-        if let Some(Outcome::InDoubt | Outcome::Forwarded { answer: Answer::Unknown, .. }) =
-            resolution.outcome
-        {
-            self.writes.retain(|it| write.time.since(it.time) < DELAY_MAX);
+    fn note(
+        &mut self,
+        (index, write, resolution): (u64, &Write<'_>, &Resolution),
+        wiring: &Wiring,
+    ) {
+        let straggler = || {
             let command = Arc::new((write.controller.to_owned(), write.unit, write.pdu.to_vec()));
-            self.add(Straggler { time: write.time, command });
+            Straggler { time: write.time, command }
+        };
+        self.under_way.retain(|it| it.0.reaches(index + 1, true));
+        if resolution.may_be_running(write.pdu) {
+            self.writes.retain(|it| write.time.since(it.time) < DELAY_MAX);
+            self.add(straggler());
+        } else if (resolution.overlap.overtaken_from.is_some()
+            || !wiring.twins(write.controller).is_empty())
+            && !resolution.had_no_effect(write.pdu)
+        {
+            self.under_way.push((resolution.overlap, straggler()));
         }
     }
 

@@ -1,5 +1,5 @@
 //! What a ledger keeps beyond what the outlines of 0.5.0 store: who set each bit, the logged reads,
-//! the stragglers, and from 0.7.0 on the writes that didn't run.
+//! the stragglers, from 0.7.0 on the writes that didn't run, and from 0.8.0 on when each ended.
 //!
 //! An outline has this behind its ledger. The first values of a pruned archive can't be worked out
 //! again, so a ledger without it stays in use, and knows that it lacks these facts.
@@ -17,6 +17,7 @@ use super::ledger::Ledger;
 use super::misses::Misses;
 use super::slot::Cause;
 use super::stragglers::Stragglers;
+use super::unended::{Overlap, Unended};
 
 /// Beyond this many different reads of one controller, the oldest is forgotten.
 const READS_MAX: usize = 256;
@@ -42,6 +43,9 @@ pub(crate) struct Reads {
 
 /// For each device, its reads and the older bits and the stragglers of each value.
 type Addendum = Vec<(Reads, Vec<(OlderBits, Stragglers)>)>;
+
+/// Each device's unended commands, and the ledger's overlaps.
+type Endings = (Vec<Unended>, Vec<Overlap>);
 
 impl OlderBits {
     /// Notes a change of the register that leaves only the bits in `kept`, and whose last change
@@ -117,7 +121,9 @@ impl Ledger {
         }
         let parts = Vec::from_iter(self.devices.iter().map(part));
         let misses = Vec::from_iter(self.devices.iter().map(|it| &it.misses));
-        OutlineEntry::new(self.len, head, &(self, parts, misses))
+        let unended = Vec::from_iter(self.devices.iter().map(|it| &it.unended));
+        let overlaps = Vec::from_iter(self.overlapping().map(|it| it.overlap));
+        OutlineEntry::new(self.len, head, &(self, parts, misses, (unended, overlaps)))
     }
 
     /// Whether it goes on from an outline that had no stragglers.
@@ -126,10 +132,17 @@ impl Ledger {
     }
 
     pub(crate) fn from_entry(entry: &OutlineEntry) -> Option<Self> {
-        let (mut ledger, addendum, misses): (Self, Addendum, Vec<Misses>) = entry
-            .value()
-            .or_else(|| entry.value().map(|(ledger, addendum)| (ledger, addendum, Vec::new())))
-            .or_else(|| Some((entry.value()?, Vec::new(), Vec::new())))?;
+        let older = || {
+            let (ledger, addendum, misses) = entry
+                .value()
+                .or_else(|| entry.value().map(|(ledger, addendum)| (ledger, addendum, Vec::new())))
+                .or_else(|| Some((entry.value()?, Vec::new(), Vec::new())))?;
+            Some((ledger, addendum, misses, Endings::default()))
+        };
+        let (mut ledger, addendum, misses, endings): (Self, Addendum, Vec<Misses>, Endings) =
+            entry.value().or_else(older)?;
+        ledger.restore(endings.1);
+        let mut unended = endings.0.into_iter();
         let (len, mut parts, mut misses) = (ledger.len, addendum.into_iter(), misses.into_iter());
         for device in &mut ledger.devices {
             let lacking = || (Reads { known_from: len, ..Reads::default() }, Vec::new());
@@ -138,6 +151,7 @@ impl Ledger {
             let known_from = reads.known_from;
             device.reads = reads;
             device.misses = misses.next().unwrap_or(Misses::unknown_before(len));
+            device.unended = unended.next().unwrap_or(Unended::unknown_before(len));
             for slot in device.slots_mut() {
                 let Some(held) = &mut slot.held else { continue };
                 (held.older, slot.stragglers) = older.next().unwrap_or_else(|| {
@@ -157,6 +171,7 @@ mod tests {
     use qgate_chain::{Answer, Origin, Outcome, Write, WriteVersion};
 
     use super::*;
+    use crate::search::Resolution;
 
     #[test]
     fn an_outline_without_an_addendum_still_gives_its_stragglers() {
@@ -174,7 +189,8 @@ mod tests {
                 transaction: 0,
                 pdu: &[6, 0, 40, 0, value],
             };
-            ledger.apply_settled(&write, Some(Outcome::Forwarded { waited_us: 0, answer }));
+            let outcome = Some(Outcome::Forwarded { waited_us: 0, answer });
+            ledger.apply_settled(&write, &Resolution { outcome, ..Resolution::default() });
         }
         let has_one = |entry| {
             let read = Ledger::from_entry(&entry).unwrap();

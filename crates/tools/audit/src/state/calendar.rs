@@ -128,8 +128,10 @@ impl Calendar {
     /// Gives a ledger all that the later records say of its writes.
     pub(crate) fn concluded(&self, mut ledger: Ledger) -> Result<Ledger, Error> {
         let len = ledger.len;
-        for (run, scope) in &self.scopes {
-            if run + BLOCK_RECORDS > len && scope.settles_from < len {
+        let last = self.scopes.iter().rfind(|it| it.1.settles_from < len).map(|it| it.0);
+        for (run, scope) in self.scopes.iter().filter(|it| Some(it.0) <= last) {
+            // A term may begin in any run before a write's first outcome.
+            if run + BLOCK_RECORDS > len && (scope.settles_from < len || ledger.has_pending()) {
                 let run = self.chain().run(*run)?;
                 let later = run.iter().filter(|it| it.index >= len);
                 later.for_each(|it| ledger.learn(it.index, &it.record()));

@@ -109,8 +109,24 @@ impl Deed {
     }
 
     pub(crate) fn verdict(&self) -> Verdict {
-        let Self::Write(pdu, outcome) = self else { return Verdict::Done };
-        Verdict::of(pdu, &Resolution { outcome: outcome.clone(), ..Resolution::default() })
+        let Self::Write(pdu, _) = self else { return Verdict::Done };
+        Verdict::of(pdu, &self.resolution())
+    }
+
+    pub(super) fn resolution(&self) -> Resolution {
+        let outcome = if let Self::Write(_, outcome) = self { outcome.clone() } else { None };
+        Resolution { outcome, ..Resolution::default() }
+    }
+
+    /// What it leaves at an address, unless it leaves that alone. That is `None` within if it may
+    /// be anything.
+    pub(crate) fn leaves_at(&self, table: Table, number: u16) -> Option<Option<Bits>> {
+        let covers = |span: Span| span.overlaps(&Span::new(table, number, 1));
+        match (self.effect(), self.read()) {
+            (_, Some(read)) if covers(read) => Some(None),
+            (Some((span, bits_at)), _) => covers(span).then(|| bits_at(number)),
+            (None, read) => read.is_none().then_some(None),
+        }
     }
 
     /// The addresses that it sets, and what it leaves at each unless that may be anything.

@@ -11,6 +11,7 @@ use super::addendum::Reads;
 use super::doubt::Doubt;
 use super::misses::Misses;
 use super::slot::{Cause, Held, Rival, Slot};
+use super::unended::Unended;
 
 /// Stations write neighbouring addresses together, so one look-up serves this many.
 const PAGE_LEN: u16 = 16;
@@ -40,6 +41,8 @@ pub(crate) struct Device {
     pub(super) reads: Reads,
     #[serde(skip)]
     pub(crate) misses: Misses,
+    #[serde(skip)]
+    pub(super) unended: Unended,
 }
 
 /// A record after which the earlier writes no longer say what an address holds.

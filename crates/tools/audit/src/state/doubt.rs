@@ -60,8 +60,12 @@ impl Doubt {
             Self::Removed => "the cell was not in the plant file",
             Self::Unguarded => "the controller could be written to past the gate",
             Self::Returned => "the controller was not guarded for a time",
-            Self::Straggler => "an earlier write got no answer, and may have run after this one",
-            Self::OtherCell => "another cell lists its device too, and logs its own writes to it",
+            Self::Straggler => {
+                "an earlier write had not been answered, and may have run after this one"
+            }
+            Self::OtherCell => {
+                "another cell may reach its device too, and logs that in its own chain"
+            }
             Self::Unwritten => "no write to it has run",
             Self::Unvouched => "no two nodes vouch for all the time since its last write",
         }

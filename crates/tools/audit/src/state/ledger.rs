@@ -14,11 +14,12 @@ use super::command::{Command, Deed, Verdict};
 use super::device::{Break, Device};
 use super::doubt::Doubt;
 use super::slot::{Author, Cause, Rival, Slot, Station};
+use super::unended::Overlap;
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::guard::GuardNote;
 use crate::outline::{CHAPTER_RECORDS, is_same};
-use crate::search::{Budget, Room};
+use crate::search::{Budget, Resolution, Room};
 
 /// More writes than a cell can have under way. Beyond this, the oldest counts as in doubt.
 const WAITING_MAX: usize = 1 << 16;
@@ -127,7 +128,11 @@ impl Ledger {
         }
         self.learn(self.len, record);
         self.len += 1;
-        if self.len.is_multiple_of(CHAPTER_RECORDS) && !self.doubtful.is_empty() {
+        if !self.len.is_multiple_of(CHAPTER_RECORDS) {
+            return;
+        }
+        self.forget_ended();
+        if !self.doubtful.is_empty() {
             let slots = self.devices.iter().flat_map(Device::slots);
             let rivals = slots.flat_map(|(_, slot)| &slot.rivals).map(|it| it.cause.index);
             let mattering = BTreeSet::from_iter(rivals);
@@ -136,9 +141,11 @@ impl Ledger {
     }
 
     /// The same for a write whose last outcome is known already, which then counts at once.
-    pub(crate) fn apply_settled(&mut self, write: &Write<'_>, outcome: Option<Outcome>) {
+    pub(crate) fn apply_settled(&mut self, write: &Write<'_>, resolution: &Resolution) {
         self.apply(&Record::Write(*write));
-        outcome.into_iter().for_each(|outcome| self.settle(self.len - 1, outcome));
+        if let Some(outcome) = &resolution.outcome {
+            self.settle(self.len - 1, outcome.clone(), resolution.overlap);
+        }
         self.finish();
     }
 
@@ -147,8 +154,14 @@ impl Ledger {
         match *record {
             Record::Outcomes(outcomes) => {
                 for (of, outcome) in outcomes {
-                    self.settle(of, outcome.owned());
+                    let overlap = Overlap { overtaken_from: None, ended_at: Some(index) };
+                    self.settle(of, outcome.owned(), overlap);
                     self.advance();
+                }
+            }
+            Record::Term { .. } => {
+                for command in self.waiting.iter_mut().filter(|it| it.deed.is_pending()) {
+                    Rc::make_mut(&mut command.cause).overlap.overtaken_from.get_or_insert(index);
                 }
             }
             Record::Late { of, late_us, overtaken, time, .. } if of < self.len => {
@@ -162,6 +175,34 @@ impl Ledger {
             _ => {}
         }
         self.advance();
+    }
+
+    /// Whether one of its writes has no outcome yet.
+    pub(super) fn has_pending(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// The commands that it has yet to take in for good.
+    pub(super) fn unsettled(&self) -> impl Iterator<Item = &Rc<Cause>> {
+        self.waiting.iter().chain(self.doubtful.values()).map(|it| &it.cause)
+    }
+
+    /// The causes whose overlaps an outline stores.
+    pub(super) fn overlapping(&self) -> impl Iterator<Item = &Rc<Cause>> {
+        let slots = self.devices.iter().flat_map(Device::slots).flat_map(|(_, slot)| {
+            slot.held.iter().map(|it| &it.last).chain(slot.rivals.iter().map(|it| &it.cause))
+        });
+        slots.chain(self.waiting.iter().map(|it| &it.cause))
+    }
+
+    /// Gives those their overlaps back.
+    pub(super) fn restore(&mut self, overlaps: Vec<Overlap>) {
+        let slots = self.devices.iter_mut().flat_map(Device::slots_mut).flat_map(|slot| {
+            let rivals = slot.rivals.iter_mut().map(|it| &mut it.cause);
+            slot.held.iter_mut().map(|it| &mut it.last).chain(rivals)
+        });
+        let causes = slots.chain(self.waiting.iter_mut().map(|it| &mut it.cause));
+        causes.zip(overlaps).for_each(|(cause, overlap)| Rc::make_mut(cause).overlap = overlap);
     }
 
     /// Takes in the commands that still wait, since no more will be learned of them.
@@ -188,7 +229,8 @@ impl Ledger {
         let is_wide = qgate_modbus::Write::decode(write.pdu).is_some_and(|it| it.is_wide());
         let (author, transit_us) =
             (Author::Station(self.stations.of(write)), self.deadline_us.unwrap_or(0));
-        Rc::new(Cause { index, time: write.time, transit_us, author, is_wide })
+        let overlap = Overlap::default();
+        Rc::new(Cause { index, time: write.time, transit_us, author, is_wide, overlap })
     }
 
     fn add_write(&mut self, write: &Write<'_>) {
@@ -199,8 +241,8 @@ impl Ledger {
     }
 
     fn add_seen(&mut self, seen @ &Observed { time, unit, .. }: &Observed<'_>) {
-        let cause =
-            Cause { index: self.len, time, transit_us: 0, author: Author::Unknown, is_wide: false };
+        let (author, overlap) = (Author::Unknown, Overlap::default());
+        let cause = Cause { index: self.len, time, transit_us: 0, author, is_wide: false, overlap };
         let (controller, deed) = (self.place_of(seen.controller), Deed::seen(seen));
         self.waiting.push_back(Command { cause: cause.into(), controller, unit, deed });
     }
@@ -265,7 +307,7 @@ impl Ledger {
         self.waiting.get_mut(place)
     }
 
-    fn settle(&mut self, index: u64, new: Outcome) {
+    fn settle(&mut self, index: u64, new: Outcome, overlap: Overlap) {
         let transit_us = match new {
             Outcome::Forwarded { waited_us, .. } if self.deadline_us.is_some() => waited_us,
             Outcome::Forwarded { waited_us, .. } => waited_us.saturating_add(OLD_TRANSIT_US),
@@ -274,10 +316,14 @@ impl Ledger {
         let is_final = new.is_final();
         let give = |command: &mut Command| {
             if let Deed::Write(_, outcome @ (None | Some(Outcome::InDoubt))) = &mut command.deed {
-                *outcome = Some(new);
-                if transit_us > command.cause.transit_us {
-                    Rc::make_mut(&mut command.cause).transit_us = transit_us;
-                }
+                let was_in_doubt = outcome.replace(new).is_some();
+                let cause = Rc::make_mut(&mut command.cause);
+                cause.transit_us = cause.transit_us.max(transit_us);
+                let overtaken_from = was_in_doubt.then_some(index).or(cause.overlap.overtaken_from);
+                cause.overlap = Overlap {
+                    overtaken_from: overtaken_from.or(overlap.overtaken_from),
+                    ..overlap
+                };
             }
         };
         if let Some(command) = self.waiting_mut(index) {
@@ -358,6 +404,7 @@ impl Ledger {
         if let (Some((span, bits_at)), Deed::Write(..), Verdict::Done) = (&effect, deed, verdict) {
             device.misses.overwrite((*unit, *span), cause.index, bits_at);
         }
+        device.unended.note(&command, verdict);
         match deed.read() {
             _ if !has_run => device.miss(*unit, deed, cause),
             Some(span) => device.note_read(*unit, span, cause),

@@ -17,6 +17,7 @@ mod polls;
 mod sight;
 mod slot;
 mod stragglers;
+mod unended;
 mod wiring;
 
 use std::io::{self, Read, Write};
@@ -40,6 +41,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use sight::{Sight, View};
 pub(crate) use slot::{Author, Bits, Cause, Held};
 pub(crate) use stragglers::DELAY_MAX;
+pub(crate) use unended::Overlap;
 pub(crate) use wiring::Wiring;
 
 use crate::error::{Error, unknown_name};

@@ -11,7 +11,8 @@ use super::ledger::Ledger;
 use super::misses::Miss;
 use super::point::Point;
 use super::polls::Place;
-use super::slot::{Bits, Cause, Slot};
+use super::slot::{Bits, Cause, Held, Slot};
+use super::stragglers::DELAY_MAX;
 use super::wiring::Wiring;
 use crate::guard::Guard;
 
@@ -162,7 +163,10 @@ impl<'a> Sight<'a> {
             for (cause, bits) in other.slot(Address { unit, ..at }).into_iter().flat_map(deeds) {
                 // Only the writes to one controller arrive in chain order.
                 let may_follow = cause.index > basis.index
-                    || other.name != device.name && cause.arrived_by() > basis.time;
+                    || other.name != device.name
+                        && (cause.arrived_by() > basis.time
+                            || cause.overlap.reaches(basis.index, true)
+                                && basis.time.since(cause.time) < DELAY_MAX);
                 if may_follow && (changes(bits) || view.may_precede(cause)) {
                     alias = Some(of(Doubt::OtherUnit, cause));
                 } else if since.is_some_and(|it| cause.index > it.index) && changes(bits) {
@@ -199,11 +203,38 @@ impl<'a> Sight<'a> {
             (read.is_some() || is_unlisted).then_some(Reason(Doubt::Read, read)),
             changing.map(|it| *it.1),
             (held.bits.mask & mask != mask).then(|| of(Doubt::Masked, &held.last)),
-            (slot.stragglers.writes().iter().rfind(|it| changes(it.bits)))
-                .map(|it| of(Doubt::Straggler, &it.cause)),
+            (self.stragglers(at, slot, held).filter(|it| changes(it.1)))
+                .max_by_key(|it| it.0.index)
+                .map(|it| of(Doubt::Straggler, it.0)),
         ];
         let reason = reasons.into_iter().flatten().next();
         Some(Finding { held: Some(Confirmed { bits: held.bits, since, last: &held.last }), reason })
+    }
+
+    /// The earlier commands to its device, under any name and unit id, that aren't known to have
+    /// ended before the writes behind `held`, and what each may have left at that address.
+    fn stragglers(
+        &self,
+        at: Address,
+        slot: &'a Slot,
+        held: &'a Held,
+    ) -> impl Iterator<Item = (&'a Cause, Option<Bits>)> {
+        let Self { view, device, .. } = *self;
+        let aliased = self.aliases.iter().filter_map(move |&(place, unit)| {
+            let Slot { rivals, stragglers, .. } =
+                view.ledger.devices[place].slot(Address { unit, ..at })?;
+            Some(rivals.iter().filter(|it| it.doubt.is_unanswered()).chain(stragglers.writes()))
+        });
+        let recent =
+            aliased.flatten().filter(|it| held.basis().time.since(it.cause.time) < DELAY_MAX);
+        let is_one = move |unit| view.wiring.may_be_one_unit(&device.name, [at.unit, unit]);
+        let names = self.twins.iter().map(|&it| (it, true)).chain([(device, false)]);
+        let unended =
+            names.flat_map(move |(it, is_twin)| it.unended.after((held, at), is_twin, is_one));
+        // A watched address would get another record if one of them ran after a poll.
+        let others = recent.map(|it| (&*it.cause, it.bits)).chain(unended);
+        let others = others.filter(|_| held.last.station().is_some());
+        slot.stragglers.writes().iter().map(|it| (&*it.cause, it.bits)).chain(others)
     }
 }
 

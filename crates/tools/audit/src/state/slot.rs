@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::addendum::OlderBits;
 use super::doubt::Doubt;
 use super::stragglers::Stragglers;
+use super::unended::Overlap;
 
 /// Beyond this many, a slot's oldest rivals count as one that may have left anything.
 pub(super) const RIVALS_MAX: usize = 8;
@@ -25,6 +26,8 @@ pub(crate) struct Cause {
     pub(crate) author: Author,
     /// Its registers have 32 bits.
     pub(crate) is_wide: bool,
+    #[serde(skip)]
+    pub(crate) overlap: Overlap,
 }
 
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]

@@ -52,9 +52,8 @@ impl Stragglers {
             return;
         }
         let List { is_partial, writes } = &mut **self.0.get_or_insert_default();
-        let is_unanswered = |it: &&Rival| {
-            matches!(it.doubt, Doubt::NoAnswer | Doubt::InDoubt) && it.cause.index < confirmed.index
-        };
+        let is_unanswered =
+            |it: &&Rival| it.doubt.is_unanswered() && it.cause.index < confirmed.index;
         writes.extend(rivals.iter().filter(is_unanswered).cloned());
         // A watched address would get another record if one of them ran after a poll.
         let is_poll = confirmed.station().is_none();

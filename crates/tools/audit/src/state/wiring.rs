@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use qgate_config::{Address, Cell, Plant, Protocol};
+use qgate_config::{Address, Cell, Controller, Plant, Protocol};
 use qgate_modbus::may_be_one_unit;
 
 /// The controllers of one cell, by name.
@@ -23,8 +23,20 @@ struct Wire {
     is_separate: bool,
     /// The other controllers that may be its device.
     twins: Vec<String>,
-    /// Another cell lists its address too, and logs its own writes to it.
-    is_shared: bool,
+    /// Another cell lists its address, or passes connections to its host.
+    is_reached_elsewhere: bool,
+    /// Another cell lists a port of its host that isn't known to be a separate device.
+    has_twin_elsewhere: bool,
+}
+
+/// The controllers of a plant with their cells' names, by host.
+type Hosts<'a> = HashMap<String, Vec<(&'a str, &'a Controller)>>;
+
+impl Wire {
+    /// Whether another cell may change its device, and log that in its own chain.
+    fn is_shared(&self) -> bool {
+        self.is_reached_elsewhere || self.has_twin_elsewhere && !self.is_separate
+    }
 }
 
 impl Wiring {
@@ -36,37 +48,39 @@ impl Wiring {
         // Only a host name or an IPv6 address has several spellings, and those take long to compare.
         let hosts =
             HashSet::<_>::from_iter(own.controllers.iter().map(|it| it.address.canonical().host));
-        let may_be_own = |it: &&Address| {
+        let may_be_own = |it: &Address| {
             it.host.bytes().any(|it| !matches!(it, b'.' | b'0'..=b'9')) || hosts.contains(&it.host)
         };
-        let others = plant.cells.iter().filter(|it| it.name != cell).flat_map(|it| &it.controllers);
-        let shared = others.map(|it| &it.address).filter(may_be_own).map(Address::canonical);
-        Self::of_cell(own, &shared.collect())
+        Self::of_cell(own, &hosts_of(plant, may_be_own))
     }
 
     /// Those of all of a plant's cells, by name.
     pub(crate) fn all(plant: &Plant) -> impl Iterator<Item = (String, Self)> {
-        let (mut cells, mut shared) = (HashMap::new(), HashSet::new());
-        for cell in &plant.cells {
-            for address in cell.controllers.iter().map(|it| it.address.canonical()) {
-                if *cells.entry(address.clone()).or_insert(&cell.name) != &cell.name {
-                    shared.insert(address);
-                }
-            }
-        }
-        plant.cells.iter().map(move |it| (it.name.clone(), Self::of_cell(it, &shared)))
+        let hosts = hosts_of(plant, |_| true);
+        plant.cells.iter().map(move |it| (it.name.clone(), Self::of_cell(it, &hosts)))
     }
 
-    fn of_cell(cell: &Cell, shared: &HashSet<Address>) -> Self {
+    fn of_cell(cell: &Cell, hosts: &Hosts<'_>) -> Self {
+        let is_gateway = |it: &Controller| it.gateway || it.protocol == Protocol::RtuOverTcp;
+        let is_separate = |it: &Controller| is_gateway(it) || it.separate_device;
         let wires = cell.controllers.iter().map(|it| {
             let address = it.address.canonical();
-            let is_gateway = it.gateway || it.protocol == Protocol::RtuOverTcp;
-            let (is_separate, is_shared) =
-                (is_gateway || it.separate_device, shared.contains(&address));
-            (
-                it.name.clone(),
-                Wire { address, is_gateway, is_separate, twins: Vec::new(), is_shared },
-            )
+            let on_host = hosts.get(&address.host).into_iter().flatten();
+            let mut elsewhere = on_host.filter(|it| it.0 != cell.name).map(|it| it.1);
+            let reaches = |other: &Controller| {
+                other.address.port == address.port
+                    || !other.pass.is_empty()
+                    || !other.may_reach.is_empty()
+            };
+            let wire = Wire {
+                is_gateway: is_gateway(it),
+                is_separate: is_separate(it),
+                twins: Vec::new(),
+                is_reached_elsewhere: elsewhere.clone().any(reaches),
+                has_twin_elsewhere: elsewhere.any(|other| !is_separate(other)),
+                address,
+            };
+            (it.name.clone(), wire)
         });
         Self { wires: Arc::new(wires.collect()), is_guess: false }.paired()
     }
@@ -114,15 +128,15 @@ impl Wiring {
         self.wires.values().any(|it| !it.twins.is_empty())
     }
 
-    /// The controllers whose addresses another cell lists too.
+    /// The controllers whose devices another cell may change.
     pub(crate) fn shared(&self) -> impl Iterator<Item = &str> {
-        self.wires.iter().filter(|it| it.1.is_shared).map(|it| &**it.0)
+        self.wires.iter().filter(|it| it.1.is_shared()).map(|it| &**it.0)
     }
 
     /// Whether another cell may write to a controller's device.
     pub(crate) fn is_shared(&self, controller: &str) -> bool {
         let mut names = self.twins(controller).iter().map(|it| &**it).chain([controller]);
-        names.any(|it| self.wires.get(it).is_some_and(|it| it.is_shared))
+        names.any(|it| self.wires.get(it).is_some_and(Wire::is_shared))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -179,4 +193,14 @@ impl Wiring {
     pub(crate) fn may_be_one_unit(&self, controller: &str, [one, other]: [u8; 2]) -> bool {
         may_be_one_unit(one, other) || !self.is_gateway(controller)
     }
+}
+
+fn hosts_of(plant: &Plant, is_wanted: impl Fn(&Address) -> bool) -> Hosts<'_> {
+    let mut hosts = Hosts::new();
+    for cell in &plant.cells {
+        for it in cell.controllers.iter().filter(|it| is_wanted(&it.address)) {
+            hosts.entry(it.address.canonical().host).or_default().push((&cell.name, it));
+        }
+    }
+    hosts
 }
