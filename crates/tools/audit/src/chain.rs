@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use crate::cache::RunCache;
 use crate::error::Error;
 use crate::log::Note;
+use crate::revisions::StoredRevisions;
 use crate::search::{Budget, Gap, InForce};
 use crate::signers::Signers;
 
@@ -35,6 +36,8 @@ pub struct Chain {
     pub(crate) stated_revision: Option<InForce>,
     /// Since when the node whose copy this is has released the cell, if it has.
     pub(crate) released_since: Option<WallTime>,
+    /// Those that lie beside it.
+    pub(crate) revisions: StoredRevisions,
     /// Whose outlines count. A reader without keys takes any, and `verify` makes sure that it may.
     pub(crate) outliners: Option<Arc<Signers>>,
     /// What its readers' memory is charged to.
@@ -83,6 +86,7 @@ impl Chain {
             states_breaks: false,
             stated_revision: None,
             released_since: None,
+            revisions: StoredRevisions::of([]),
             outliners: None,
             budget: Budget::default(),
             uncut: None,

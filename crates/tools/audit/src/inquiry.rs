@@ -11,6 +11,7 @@ use qgate_tags::Tags;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
+use crate::clock;
 use crate::error::Error;
 use crate::log::{FetchRevision, Labels, Note, fields};
 use crate::revisions::StoredRevisions;
@@ -179,10 +180,6 @@ impl Inquiry<'_> {
             .collect()
     }
 
-    pub(crate) fn has_revision_before(&self, len: u64) -> bool {
-        matches!(self.in_force_before(len), InForce::Revision(_))
-    }
-
     fn in_force_before(&self, len: u64) -> InForce {
         self.in_force(len.saturating_sub(1)..len).pop().unwrap_or_default().1
     }
@@ -192,6 +189,12 @@ impl Inquiry<'_> {
         let start = records.start.min(held.end.saturating_sub(1)).max(held.start);
         let timeline = Timeline::of(&self.chain, start..records.end.max(start + 1));
         timeline.iter().chain(held.is_empty().then(Default::default)).collect()
+    }
+
+    /// The present, which lies after all that has been logged, whatever this reader's clock says.
+    pub(crate) fn now(&self, calendar: &Calendar) -> Result<WallTime, Error> {
+        let logged = calendar.last_time()?.0.saturating_add(1);
+        Ok(WallTime(clock::now().as_microsecond().max(logged)))
     }
 
     /// The last time of which the copy knows, unless its node is there to speak for the present.

@@ -11,6 +11,7 @@
 pub mod archive;
 mod cache;
 mod chain;
+mod clock;
 mod error;
 pub mod export;
 pub mod feed;
@@ -39,6 +40,7 @@ pub mod verify;
 pub mod witness;
 
 pub use chain::Chain;
+pub use clock::use_clock;
 pub use error::Error;
 pub use guard::ABSENT;
 pub use inquiry::Chains;

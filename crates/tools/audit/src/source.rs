@@ -242,6 +242,7 @@ impl Source {
         let releases = folder.map(ReleaseFile::load);
         let chain = |snapshot| {
             let mut chain = Chain::new(cell, self.to_string(), snapshot);
+            chain.revisions = self.revisions();
             match &releases {
                 Some(Ok(releases)) => chain.released_since = releases.open_since(cell),
                 Some(Err(_)) => {

@@ -39,6 +39,7 @@ struct Heard {
 impl PeerClocks {
     /// Returns once the time is settled or no peer can settle it, so that nothing is dated by an outvoted clock.
     pub(crate) fn start(setup: SharedSetup) -> io::Result<Self> {
+        qgate_audit::use_clock(|| super::now().wall);
         let (clocks, (first_tries, have_ended)) =
             (Self { setup, heard: Arc::default() }, channel());
         clocks.ask_new_peers(Some(&first_tries))?;

@@ -22,7 +22,7 @@ use crate::chain::Chain;
 use crate::error::Error;
 use crate::jsonl;
 use crate::log::{Note, RawLine, Window};
-use crate::search;
+use crate::search::{self, Gap};
 use crate::signers::{HeadLine, Signers};
 
 /// Every format that can be read. That of the chain's level is written, so that the earlier program
@@ -141,10 +141,14 @@ fn extent(chain: &Chain, window: &Window) -> Result<Range<u64>, Error> {
     let archived = is_archived.then(|| chain.gap_at_start());
     let records = extent.ok_or_else(|| {
         // A time in a release or a loss is mostly empty, though writes were made in it.
-        let holes = window.times().map(|times| search::holes_noted(chain, times, &chain.range()));
-        let found = HOLES.into_iter().filter(|hole| holes.iter().flatten().any(|it| it == hole));
-        let lapse = window.times().and_then(|times| search::lapse_at(chain, times.start, &(0..0)));
-        let notes = found.chain(lapse).chain(archived).map(|hole| Note::new(chain.cell(), hole));
+        let holes = window.times().map_or_else(Vec::new, |times| {
+            let is_absent = chain.has_absence(&chain.range(), &times).unwrap_or(false);
+            let absent = Vec::from_iter(is_absent.then_some(Gap::Unguarded));
+            let open = search::open_at(chain, times.start, &(0..0));
+            [absent, open, search::holes_noted(chain, times, &chain.range())].concat()
+        });
+        let found = HOLES.into_iter().filter(|hole| holes.contains(hole));
+        let notes = found.chain(archived).map(|hole| Note::new(chain.cell(), hole));
         let empty = String::from("the range holds no records");
         Error::Refused(notes.fold(empty, |text, note| format!("{text}; note: {note}")))
     })?;

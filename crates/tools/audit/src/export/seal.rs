@@ -43,7 +43,7 @@ pub(super) struct Context {
     /// A connection of another protocol was open at its first record.
     #[serde(default, skip_serializing_if = "Not::not")]
     passed: bool,
-    /// A controller was bypassed or absent as that time began.
+    /// A controller was bypassed as that time began, or absent in it.
     #[serde(default, skip_serializing_if = "Not::not")]
     unguarded: bool,
     /// No two nodes ran through some of that time.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use qgate_chain::{Record, SKEW_US, Topic, WallTime};
+use qgate_chain::{Record, SKEW_US, Topic, WallTime, step_in};
 use qgate_history::BLOCK_RECORDS;
 
 use super::{FOR_EVER, Guard, Period};
@@ -104,7 +104,29 @@ impl Chain {
             }
         }
         all.retain(|it| is_shown(it, it.times.start));
+        for it in all.iter_mut().filter(|it| it.is_outage()) {
+            it.times.end = self.latest_end(it)?;
+        }
         Ok(all)
+    }
+
+    /// Two nodes can elect a leader before a third clock has decided between theirs, so the term
+    /// that ends a break may be dated by a slow one.
+    fn latest_end(&self, Break { index, times, .. }: &Break) -> Result<WallTime, Error> {
+        let (mut first_leader, mut step) = (None, None);
+        self.skim_events(*index..index + BLOCK_RECORDS, |_, record| match *record {
+            Record::Term { leader, .. } => _ = first_leader.get_or_insert(leader.to_owned()),
+            Record::Note { topic: Topic::ClockStep, node, text, .. }
+                if first_leader.as_deref() == Some(node) =>
+            {
+                step = step.or(step_in(text));
+            }
+            _ => {}
+        })?;
+        match WallTime(times.end.0.saturating_add(step.unwrap_or(0).max(0))) {
+            end if end >= times.start => Ok(end),
+            _ => Ok(Calendar::of(self)?.first_time_after(*index, times.start)?.unwrap_or(FOR_EVER)),
+        }
     }
 }
 
@@ -114,6 +136,10 @@ impl Guard {
     pub(super) fn add_breaks(&mut self, chain: &Chain, ledger: &Ledger) -> Result<(), Error> {
         let Period { records, times: period } = self.period.clone();
         let first = ledger.oldest_basis().filter(|_| self.is_older).unwrap_or(records.start);
+        // A wrong clock can put the record that ends one just before those of its time.
+        let recent = first.saturating_sub(BLOCK_RECORDS).max(chain.range().start)..first;
+        let last = ledger.breaks.iter().find(|it| it.doubt == Doubt::Unvouched).map(|it| it.index);
+        let first = last.filter(|it| recent.contains(it)).unwrap_or(first);
         for Break { index, times, cause } in
             chain.breaks_in(first..records.end + 1, self.is_older)?
         {

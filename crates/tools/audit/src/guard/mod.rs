@@ -4,6 +4,7 @@
 //! present if a quorum vouches, and outside every break, release, loss, removal, bypass and passed
 //! connection.
 
+mod absences;
 mod breaks;
 mod exposure;
 mod notes;
@@ -16,7 +17,7 @@ use std::ops::Range;
 pub(crate) use breaks::{ends_older_break, is_break};
 pub(crate) use exposure::Exposure;
 pub use notes::ABSENT;
-pub(crate) use notes::{GuardNote, is_removed_at, is_unguarded_at};
+pub(crate) use notes::{GuardNote, is_removed_at, is_unguarded_at, visit_events};
 pub(crate) use passages::Passages;
 use qgate_chain::{Names, Record, Releases, Topic, WallTime, may_set_values};
 

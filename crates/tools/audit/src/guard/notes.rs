@@ -42,7 +42,7 @@ impl<'a> GuardNote<'a> {
 }
 
 /// Shows `visit` at least the events in `runs`. It passes over damage, which the chain remembers.
-pub(super) fn visit_events(chain: &Chain, runs: &[u64], mut visit: impl FnMut(u64, &Record<'_>)) {
+pub(crate) fn visit_events(chain: &Chain, runs: &[u64], mut visit: impl FnMut(u64, &Record<'_>)) {
     for runs in runs.chunk_by(|one, next| block_of(*one) + BLOCK_RECORDS == *next) {
         let records = runs[0].max(chain.range().start)..runs[runs.len() - 1] + BLOCK_RECORDS;
         for (run, contents) in chain.runs_with_contents(records.clone()) {

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use qgate_chain::{Names, Record};
-use qgate_config::Address;
+use qgate_chain::Record;
 
+use super::absences::Absence;
 use super::{FOR_EVER, Guard, Lapse, REMOVED};
 use crate::error::Error;
 use crate::inquiry::Inquiry;
-use crate::state::{Calendar, Doubt, Ledger, Wiring};
+use crate::state::{Calendar, Doubt, Ledger};
 
 const EDITED: &str = "the plant file's controllers changed, and without a revision nothing shows if one was left out";
 
@@ -28,10 +28,8 @@ impl Guard {
         // Only a layout shows a removal where the nodes run their own files, and before format 6
         // only a revision does.
         let mut layouts = vec![(renamed.unwrap_or(0), ledger.is_removed())];
-        let mut edits = Vec::from_iter(renamed.filter(|_| !ledger.is_removed()));
         inquiry.chain.skim_events(records.clone(), |index, record| {
-            if let Record::Layout { deadline_us, names, .. } = *record {
-                edits.extend((names == Names::Changed && deadline_us > 0).then_some(index));
+            if let Record::Layout { deadline_us, .. } = *record {
                 layouts.push((index, deadline_us == 0));
             }
         })?;
@@ -46,28 +44,19 @@ impl Guard {
             return Ok(());
         }
 
-        if !inquiry.has_revision_before(records.start) {
-            self.add_edit(inquiry, calendar, &edits)?;
-        }
-
-        // A controller that has left for good was no part of the cell in a later period.
-        let wirings = inquiry.wirings_in(records.start.saturating_sub(1)..records.end)?;
-        let newest = inquiry.wiring_before(inquiry.chain.range().end)?;
-        let returned =
-            newest.devices().filter(|it| ledger.devices.iter().any(|own| own.name == it.0));
-        let placed = wirings.iter().enumerate();
-        let listed = placed.flat_map(|(place, it)| it.1.devices().map(move |it| (it, place)));
-        let mut devices = Vec::from_iter(listed.chain(returned.map(|it| (it, wirings.len()))));
-        devices.sort_by_key(|it| it.0.0);
-        devices.dedup_by_key(|it| it.0.0);
-        for (device @ (name, _), place) in devices {
-            let (before, after) = wirings.split_at(place);
-            let mut steps = absences(device, before.iter().rev());
-            steps.reverse();
-            steps.extend(absences(device, after.iter()));
-            for span in spans(&steps) {
+        let fetch = |id| inquiry.labels.past.map_or(Ok(None), |it| it.0(inquiry.chain.cell(), id));
+        let known = Vec::from_iter(ledger.devices.iter().map(|it| &*it.name));
+        for Absence { controller, first, last } in
+            inquiry.chain.absences(&records, &fetch, &known)?
+        {
+            let last = last.unwrap_or(u64::MAX);
+            if let Some(name) = controller {
                 let cause = format!("{name} was not among the cell's controllers");
-                self.add_absence(calendar, span, (Doubt::Removed, Some(name.into())), cause)?;
+                self.add_absence(calendar, (first, last), (Doubt::Removed, Some(name)), cause)?;
+            } else {
+                let times = calendar.time_before(first + 1)?..calendar.time_before(last + 1)?;
+                // It doubts no later value, since a controller that takes a write is listed.
+                self.add_placed(Doubt::Unvouched, times, first..first + 1, EDITED);
             }
         }
         Ok(())
@@ -94,38 +83,6 @@ impl Guard {
         Ok(())
     }
 
-    /// A layout doesn't say whether a controller was renamed or removed, and any later one may have
-    /// brought it back. `edits` are the layouts that may have changed names.
-    fn add_edit(
-        &mut self,
-        inquiry: &Inquiry<'_>,
-        calendar: &Calendar,
-        edits: &[u64],
-    ) -> Result<(), Error> {
-        let chain = &inquiry.chain;
-        for &first in edits.iter().filter(|&&it| !inquiry.has_revision_before(it)) {
-            let mut is_first_layout = false;
-            chain.skim(first..first + 1, |_, record| {
-                is_first_layout = matches!(record, Record::Layout { names: Names::Unknown, .. });
-            })?;
-            if is_first_layout {
-                continue;
-            }
-            let summary = chain.last_summary()?;
-            let mut newest = summary.layout_at(u64::MAX).map_or(0, |it| it.since);
-            chain.skim_events(summary.len().max(first)..u64::MAX, |index, record| {
-                newest = if let Record::Layout { .. } = record { index } else { newest };
-            })?;
-            if newest > first {
-                let times = calendar.time_before(first + 1)?..calendar.time_before(newest + 1)?;
-                // It doubts no later value, since a controller that takes a write is listed.
-                self.add_placed(Doubt::Unvouched, times, first..first + 1, EDITED);
-            }
-            break;
-        }
-        Ok(())
-    }
-
     fn add_absence(
         &mut self,
         calendar: &Calendar,
@@ -139,20 +96,6 @@ impl Guard {
         self.lapses.push(Lapse { doubt, times, records, controller, cause });
         Ok(())
     }
-}
-
-/// Whether each of these lists in turn lacks a controller, which may change its name in one and its
-/// address in another.
-fn absences<'a>(
-    mut device: (&'a str, &'a Address),
-    wirings: impl Iterator<Item = &'a (u64, Wiring)>,
-) -> Vec<(u64, bool)> {
-    let step = |(from, wiring): &'a (u64, Wiring)| {
-        let heir = wiring.heir(device);
-        device = heir.unwrap_or(device);
-        (*from, heir.is_none() && !wiring.is_empty())
-    };
-    wirings.map(step).collect()
 }
 
 /// From each index at which something begins to hold, to the next at which it doesn't.

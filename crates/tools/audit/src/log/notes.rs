@@ -64,8 +64,8 @@ const RELEASED: &str = "the cell was released for some of this time, so writes m
 const EXPORTED: &str = "an export can't show that the cell was never released in its time, and that no \
     loss or passed connection reached into it, beyond what two nodes knew if they sealed it. Ask the \
     nodes or the archive for that";
-const UNGUARDED: &str = "a controller was not guarded for some of this time, so it may have had other \
-    writes. Its events or a report say which, and when";
+const UNGUARDED: &str = "a controller was not guarded for some of this time, or may not have been, \
+    so it may have had other writes. Its events or a report say which, and when";
 const RENAMED: &str = "the controllers changed during this time, so a name may stand for two \
     devices, or a device have two names. The event `layout` says when";
 const UNTAGGED: &str = "came at a time whose list of tags isn't known to have had this one. To search \

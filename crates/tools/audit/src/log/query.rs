@@ -14,6 +14,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use super::cursor::Cursor;
 use super::text::Utc;
+use crate::clock;
 use crate::error::Error;
 use crate::search::{Addresses, Fate, Kinds, Reason};
 
@@ -254,7 +255,7 @@ impl Time {
 
     /// The moment, if it lies further ahead than clocks are likely to differ.
     pub fn in_future(self) -> Option<WallTime> {
-        let is_ahead = self.0.duration_since(Timestamp::now()) > SignedDuration::from_mins(1);
+        let is_ahead = self.0.duration_since(clock::now()) > SignedDuration::from_mins(1);
         is_ahead.then(|| WallTime(self.0.as_microsecond()))
     }
 }
@@ -287,7 +288,7 @@ impl FromStr for Time {
                 if text.parse::<Zoned>().is_ok() { CLOCKS_CHANGED } else { problem() }.into()
             });
         }
-        let now = Timestamp::now().to_zoned(own_zone()?);
+        let now = clock::now().to_zoned(own_zone()?);
         let is_time_of_day = text.contains(':') && !text.contains(['+', '-']);
         let today = || Some(now.date().to_datetime(text.parse().ok().filter(|_| is_time_of_day)?));
         let local: civil::DateTime = text.parse().ok().or_else(today).ok_or_else(problem)?;

@@ -19,16 +19,17 @@ use std::sync::Arc;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 pub use page::style_source;
-use qgate_chain::WallTime;
+use qgate_chain::{SKEW_US, WallTime};
 use qgate_config::Plant;
 use serde::{Deserialize, Serialize};
 
 use self::line::EventRow;
 use self::page::Page;
 use self::survey::Survey;
+use crate::clock;
 use crate::error::Error;
 use crate::inquiry::{self, Chains, Inquiry, List, Owed};
-use crate::log::{Time, Window, fields};
+use crate::log::{Time, Utc, Window, fields};
 use crate::search::Room;
 use crate::source::Source;
 use crate::state::{Calendar, Moment};
@@ -123,9 +124,9 @@ impl Question {
             TimeZone::get(name)
                 .map_err(|_| Error::Refused(format!("no time zone is named {name:?}; {cure}")))
         })?;
-        let (calendar, now) = (Calendar::of(&inquiry.chain)?, Timestamp::now());
+        let (calendar, now) = (Calendar::of(&inquiry.chain)?, clock::now());
         let lot = self.lot.as_deref().map(str::trim).filter(|lot| !lot.is_empty());
-        let window = self.window(inquiry, &calendar, now)?;
+        let window = self.window(inquiry, &calendar)?;
         let (period, later_notes) = match (lot, self.from) {
             (Some(lot), _) => {
                 let found = lot::find(inquiry, &calendar, lot, &window);
@@ -165,15 +166,18 @@ impl Question {
     }
 
     /// All that lies between its times.
-    fn window(
-        &self,
-        inquiry: &Inquiry<'_>,
-        calendar: &Calendar,
-        now: Timestamp,
-    ) -> Result<Period, Error> {
+    fn window(&self, inquiry: &Inquiry<'_>, calendar: &Calendar) -> Result<Period, Error> {
         let (held, wall) = (inquiry.chain.range(), |it: Timestamp| WallTime(it.as_microsecond()));
+        let now = inquiry.now(calendar)?;
         let (from, to) =
-            (self.from.map(|it| wall(it.0)), wall(self.to.map_or(now, |it| it.0.min(now))));
+            (self.from.map(|it| wall(it.0)), self.to.map_or(now, |it| wall(it.0).min(now)));
+        if let Some(from) = from.filter(|it| it.0 > now.0.saturating_add(SKEW_US)) {
+            return Err(Error::Refused(format!(
+                "{} is still to come, since it is {}",
+                Utc(from),
+                Utc(now)
+            )));
+        }
         let start =
             from.map_or(Ok(held.start), |it| Moment::place(calendar, it).map(|it| it.start))?;
         let last = self.to.map(|_| Moment::place(calendar, to)).transpose()?;

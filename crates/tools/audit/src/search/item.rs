@@ -207,16 +207,13 @@ impl Item {
 impl Gap {
     /// Whether an answer with this gap is not whole. A hint or a mark leaves it so.
     pub(crate) fn is_omission(self) -> bool {
-        use Gap::{Exported, Extras, Numbering, Passed, StatedRevision, TagsMissing, Unsigned};
+        use Gap::{Exported, Extras, Numbering, StatedRevision, TagsMissing, Unsigned};
         !matches!(
             self,
             Numbering { .. }
                 | Unsigned { .. }
                 | Extras
                 | Exported
-                | Passed
-                | Self::Unguarded
-                | Self::Break
                 | TagsMissing
                 | StatedRevision { .. }
         )

@@ -4,13 +4,13 @@
 //! archive or an export. [`Remote`] shares the cells out among their nodes, each of which runs a
 //! [`Local`] search. Printing is left to [`log`](crate::log) and [`feed`](crate::feed).
 
-mod absences;
 mod changes;
 mod earlier;
 mod holes;
 mod item;
 mod local;
 mod merge;
+mod misdating;
 mod outcomes;
 mod pages;
 mod parts;
@@ -42,7 +42,7 @@ pub use remote::Remote;
 pub use request::{Addresses, Bounds, Fate, Filter, Kinds, Reason, Request, TagPlace};
 pub(crate) use room::{Budget, Room, is_no_room, no_room};
 pub use running::RunningTallies;
-pub(crate) use scan::{extent, first_try, holes_in, holes_noted, lapse_at};
+pub(crate) use scan::{extent, first_try, holes_in, holes_noted, open_at};
 pub(crate) use standing::Standing;
 pub use standing::{Account, Nodes, Replica};
 pub use tally::{Tallies, Tally};

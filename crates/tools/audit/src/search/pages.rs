@@ -17,7 +17,7 @@ use super::room::Budget;
 use super::shapes::Shapes;
 use super::tally::Tallies;
 use super::timeline::Timeline;
-use super::{absences, retries};
+use super::{misdating, retries};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::guard::{GuardNote, Passages, is_removed_at, is_unguarded_at};
@@ -57,6 +57,8 @@ pub(super) struct Pages {
     break_ends: (Vec<Range<u64>>, bool),
     /// The records that may note that two clocks differed in the request's times.
     dispute_notes: Vec<Range<u64>>,
+    /// The runs that may hold writes of those times under other dates.
+    misdating_runs: Vec<u64>,
     shapes: Option<Shapes>,
     /// Covers the runs of the plan, in a search that has a use for it.
     pub(super) timeline: Timeline,
@@ -101,6 +103,7 @@ impl Pages {
             lapse_runs: Vec::new(),
             break_ends: Default::default(),
             dispute_notes: Vec::new(),
+            misdating_runs: Vec::new(),
             shapes,
             timeline: Timeline::default(),
             amendable: BTreeMap::new(),
@@ -126,6 +129,7 @@ impl Pages {
             self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
             let later = scopes.iter().skip_while(|(_, scope)| scope.latest < times.end);
             self.lead_out = later.map(|&(run, _)| run).take(BACKLOG_RUNS_MAX + 2).collect();
+            self.misdating_runs = misdating::runs_of(&scopes, times);
             let (noted, all) = (dispute_notes_on(times.start, times.end), &mut self.dispute_notes);
             let meets = |it: &Scope| it.earliest <= *noted.end() && *noted.start() <= it.latest;
             for &(run, _) in scopes.iter().filter(|it| meets(&it.1)) {
@@ -157,7 +161,10 @@ impl Pages {
         let (Range { start, end }, mut all) = (self.times(), Vec::<Range<u64>>::new());
         for (place, &(run, scope)) in scopes.iter().enumerate() {
             let earliest = scope.earliest.min(scopes[place.saturating_sub(1)].1.earliest);
-            if earliest < end && scope.latest >= if is_older { start } else { end } {
+            let latest =
+                scopes.get(place + 1).map_or(scope.latest, |it| it.1.latest.max(scope.latest));
+            let passes = |time| earliest < time && latest >= time;
+            if passes(start) || passes(end) || is_older && earliest < end && scope.latest >= start {
                 let from = all.pop_if(|it| it.end == run).map_or(run, |it| it.start);
                 all.push(from..run + BLOCK_RECORDS);
             }
@@ -175,10 +182,9 @@ impl Pages {
         // The chain remembers any damage.
         let all =
             ends.filter(|it| !it.is_empty()).map(|it| self.resolver.chain.breaks_in(it, *is_older));
-        let from = if *is_older { start } else { end };
         all.flatten()
             .flatten()
-            .any(|it| it.is_outage() && it.times.start < end && from <= it.times.end)
+            .any(|it| it.is_outage() && it.times.start < end && start <= it.times.end)
     }
 
     /// Whether one of two clocks that differed may have dated records of a search's times outside them.
@@ -186,7 +192,9 @@ impl Pages {
         if !matches!(self.request.kinds, Kinds::Writes | Kinds::Events) {
             return false;
         }
-        let (Range { start, end }, mut meets) = (self.times(), false);
+        let Range { start, end } = self.times();
+        let mut meets =
+            misdating::hides_write(&self.resolver.chain, &self.misdating_runs, &(start..end));
         for records in self.dispute_notes.iter().filter(|it| !it.is_empty()) {
             // The chain remembers any damage.
             _ = self.resolver.chain.skim_events(records.clone(), |_, record| {
@@ -242,9 +250,8 @@ impl Pages {
     /// Whether a search for writes meets a time that a controller spent out of the plant file.
     pub(super) fn meets_absence(&self, records: &Range<u64>) -> Result<bool, Error> {
         let start = self.lead_in.first().map_or(records.start, |&it| it.max(records.start));
-        let (chain, times) = (&self.resolver.chain, self.times());
         Ok(self.request.kinds == Kinds::Writes
-            && absences::has_one(&self.revisions, chain, start..records.end, &times)?)
+            && self.resolver.chain.has_absence(&(start..records.end), &self.times())?)
     }
 
     /// Adds the archive's records to its chain, and says whether that worked. It tries only once.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use qgate_chain::{Hash, WallTime};
 use qgate_history::{BLOCK_RECORDS, Flaw, block_of};
 
+use super::holes::REMINDER_GAP_MAX;
 use super::item::{Gap, Item, Position, period};
 use super::pages::{Page, Pages};
 use super::pass::Pass;
@@ -68,8 +69,10 @@ impl Scan {
         let runs = pages.plan(&records)?;
         let mut holes = pages.holes_around(&records);
         holes.extend(pages.begins_in_passage(&runs, &records).then_some(Gap::Passed));
-        let is_unguarded = pages.begins_unguarded(&(0..0)) || pages.meets_absence(&records)?;
-        holes.extend(is_unguarded.then_some(Gap::Unguarded));
+        holes.extend(pages.begins_unguarded(&(0..0)).then_some(Gap::Unguarded));
+        if last.is_none() {
+            holes.extend(lapses_around(&pages, &records)?);
+        }
         holes.extend(pages.meets_dispute().then_some(Gap::Misdated));
         let head =
             pages.resolver.chain.hash_at(records.end).unwrap_or(None).map(|hash| Hex(hash.0));
@@ -196,6 +199,9 @@ impl Scan {
             self.seek = Some(seek);
             return Ok(());
         }
+        let lapses = lapses_around(&self.pages, &self.records)?;
+        self.ready
+            .extend(lapses.into_iter().map(|gap| Ok(Item::Gap(self.pages.cell.clone(), gap))));
         self.pass.runs.retain(|run| run + BLOCK_RECORDS > seek.start);
         self.pages.resolver.forget_runs();
         Ok(())
@@ -273,6 +279,32 @@ impl Iterator for Scan {
     }
 }
 
+/// The lapses that meet the `records` of a search, and of which those may have no note.
+fn lapses_around(pages: &Pages, records: &Range<u64>) -> Result<Vec<Gap>, Error> {
+    let (Request { kinds, cells, times, .. }, chain) = (&*pages.request, &pages.resolver.chain);
+    // An export's readers look only for records.
+    let Some(bounds) = cells.get(&*pages.cell) else { return Ok(Vec::new()) };
+    let mut gaps = Vec::from_iter(pages.meets_absence(records)?.then_some(Gap::Unguarded));
+    // One that goes on from an earlier search has been told.
+    if matches!(kinds, Kinds::Writes | Kinds::Events)
+        && bounds.prev.is_none()
+        && records.start > chain.range().start
+        && !records.is_empty()
+    {
+        let mut first = None;
+        let near = records.start..records.end.min(block_of(records.start) + 2 * BLOCK_RECORDS);
+        chain.skim(near, |_, record| first = first.or(record.time()))?;
+        if let Some(time) = first.filter(|it| times.as_ref().is_none_or(|times| times.contains(it)))
+        {
+            gaps.extend(open_at(chain, time, &(0..0)));
+            let is_passed =
+                || Passages::before(chain, records.start).is_ok_and(|it| !it.is_empty());
+            gaps.extend((*kinds == Kinds::Writes && is_passed()).then_some(Gap::Passed));
+        }
+    }
+    Ok(gaps)
+}
+
 /// The indexes from the first of `records` that lies in `times` to the last, if any does.
 pub(crate) fn extent(
     chain: &Chain,
@@ -317,10 +349,9 @@ pub(crate) fn holes_in(
     let own = periods.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
     let times = times.or(own.map(|(from, until)| from..WallTime(until.0.saturating_add(1))));
     let Some(times) = times else { return Ok(Vec::new()) };
-    let mut at_start = holes_noted(chain, times.start..WallTime(times.start.0 + 1), &chain.range());
-    at_start.retain(|&hole| hole == Gap::Released);
+    let mut at_start = open_at(chain, times.start, records);
     at_start.extend((!Passages::before(chain, records.start)?.is_empty()).then_some(Gap::Passed));
-    at_start.extend(lapse_at(chain, times.start, records));
+    at_start.extend(chain.has_absence(records, &times)?.then_some(Gap::Unguarded));
     chain.skim_events(records.clone(), |_, record| {
         at_start.extend(is_break(record).then_some(Gap::Break));
     })?;
@@ -329,19 +360,29 @@ pub(crate) fn holes_in(
 
 /// The holes in `times` that the records in `notes` tell of from outside those times.
 pub(crate) fn holes_noted(chain: &Chain, times: Range<WallTime>, notes: &Range<u64>) -> Vec<Gap> {
-    planned(chain, times).holes_around(notes)
+    planned(chain, times, &chain.range()).holes_around(notes)
 }
 
-/// The gap, if a controller was bypassed or absent at `time`, and the records in `told` don't show that.
-pub(crate) fn lapse_at(chain: &Chain, time: WallTime, told: &Range<u64>) -> Option<Gap> {
-    let is_noted = || planned(chain, time..WallTime(i64::MAX)).begins_unguarded(told);
-    Some(Gap::Unguarded).filter(|gap| chain.stated_holes().contains(gap) || is_noted())
+/// The release, break or bypass that was open at `time`, but for a bypass that the records in `told` show.
+pub(crate) fn open_at(chain: &Chain, time: WallTime, told: &Range<u64>) -> Vec<Gap> {
+    // Each of them is noted again while it lasts, so older segments say no more.
+    let is_old = |&first: &u64| {
+        let scopes = chain.scopes(first).unwrap_or_default();
+        scopes.iter().all(|it| time.since(it.1.latest) > REMINDER_GAP_MAX)
+    };
+    let oldest = Vec::from_iter(chain.segments(0..u64::MAX)).into_iter().rfind(is_old);
+    let records = oldest.unwrap_or(0).max(chain.range().start)..chain.range().end;
+    let pages = planned(chain, time..WallTime(time.0.saturating_add(1)), &records);
+    let mut gaps = pages.holes_around(&chain.range());
+    gaps.retain(|it| matches!(it, Gap::Released | Gap::Break | Gap::Unguarded));
+    gaps.extend(pages.begins_unguarded(told).then_some(Gap::Unguarded));
+    gaps
 }
 
-fn planned(chain: &Chain, times: Range<WallTime>) -> Pages {
+fn planned(chain: &Chain, times: Range<WallTime>, records: &Range<u64>) -> Pages {
     let request = Arc::new(Request { times: Some(times), ..Request::default() });
     let mut pages = Pages::new(chain.clone(), request, None, 1);
     // The chain remembers any damage.
-    _ = pages.plan(&chain.range());
+    _ = pages.plan(records);
     pages
 }

@@ -200,6 +200,16 @@ impl Calendar {
         self.first_in(0, times, is_to)?.map(|index| self.time_before(index + 1)).transpose()
     }
 
+    /// The time of the first record from `index` on that is dated after `time`.
+    pub(crate) fn first_time_after(
+        &self,
+        index: u64,
+        time: WallTime,
+    ) -> Result<Option<WallTime>, Error> {
+        let later = WallTime(time.0.saturating_add(1))..=WallTime(i64::MAX);
+        self.first_in(index, later, |_| true)?.map(|index| self.time_before(index + 1)).transpose()
+    }
+
     /// Whether a node noted a step of its clock among `records`.
     pub(crate) fn has_step_in(&self, records: Range<u64>) -> Result<bool, Error> {
         let mut has_one = false;

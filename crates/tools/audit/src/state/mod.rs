@@ -26,7 +26,6 @@ pub(crate) use calendar::Calendar;
 pub(crate) use command::{Deed, Verdict};
 pub(crate) use device::{Address, Device};
 pub use doubt::Doubt;
-use jiff::Timestamp;
 pub(crate) use ledger::Ledger;
 pub(crate) use line::{Line, author, station_in_words};
 pub(crate) use moment::Moment;
@@ -278,7 +277,6 @@ impl Question {
 
     fn answer(&self, inquiry: &Inquiry<'_>) -> Result<Answer, Error> {
         let (calendar, end) = (Calendar::of(&inquiry.chain)?, inquiry.chain.range().end);
-        let now = WallTime(Timestamp::now().as_microsecond());
         let time = self.at.map(|it| WallTime(it.0.as_microsecond()));
         let moment = match (time, self.before) {
             (Some(time), _) => Moment::at(inquiry, &calendar, time)?,
@@ -286,7 +284,7 @@ impl Question {
                 return Err(Error::Refused(format!("the chain has only {end} records")));
             }
             (_, Some(len)) => Moment::before(inquiry, &calendar, len, calendar.time_before(len)?)?,
-            (None, None) => Moment::before(inquiry, &calendar, end, now)?,
+            (None, None) => Moment::before(inquiry, &calendar, end, inquiry.now(&calendar)?)?,
         };
         let mut gaps = moment.gaps();
         gaps.extend(inquiry.doubt);

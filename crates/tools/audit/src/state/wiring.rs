@@ -148,11 +148,6 @@ impl Wiring {
         self.wires.iter().map(|(name, wire)| (&**name, &wire.address))
     }
 
-    /// The controller that has this name, or else this address.
-    pub(crate) fn heir(&self, (name, address): (&str, &Address)) -> Option<(&str, &Address)> {
-        self.devices().find(|it| it.0 == name).or_else(|| self.devices().find(|it| it.1 == address))
-    }
-
     /// Whether the cell has controllers, and none of this name.
     pub(crate) fn lacks(&self, controller: &str) -> bool {
         !self.is_empty() && !self.wires.contains_key(controller)
