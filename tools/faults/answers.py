@@ -1,6 +1,8 @@
 """What the running nodes tell an auditor of the first cell."""
 
+import html
 import json
+import re
 from datetime import UTC, datetime
 from typing import Any
 
@@ -20,3 +22,10 @@ def state(plant: Plant, *options: str) -> list[Any]:
 
 def report(plant: Plant, *options: str) -> str:
     return plant.succeed("report", FILE, "--cell", CELL, *options)
+
+
+def findings(page: str) -> str:
+    """What a report says of the guard, the changes and the writes."""
+    page = re.sub(r"<style>.*?</style>|<svg.*?</svg>", "", page, flags=re.DOTALL)
+    text = " ".join(html.unescape(re.sub(r"<[^>]+>", " ", page)).split())
+    return text[text.find("Guard") : text.find(" Records ")]

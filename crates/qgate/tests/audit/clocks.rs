@@ -3,9 +3,10 @@
 use qgate_chain::Purpose::{Begin, End};
 use qgate_chain::{Record, Topic};
 
+use crate::breaks::term;
 use crate::guard::at;
 use crate::modelled::{closed, opened};
-use crate::records::SECOND;
+use crate::records::{ORIGIN, SECOND, after};
 use crate::report::{GUARDED, assert_says, between, event, remark, site_with, words};
 use crate::revised::begun;
 use crate::site::Site;
@@ -120,5 +121,43 @@ fn a_search_has_a_note_if_two_clocks_that_differ_may_have_dated_its_writes_outsi
         assert_eq!(search([10, 80]), (false, false), "{ahead}");
         assert_eq!(search([200, 500]), (false, false), "{ahead}");
         assert_eq!(search([-200_000, 200_000]), (true, false), "{ahead}");
+    }
+}
+
+/// Bug 4053. These records are from the future for the machine that reads them.
+#[test]
+fn a_reader_with_a_slow_clock_cuts_no_period_short() {
+    let (mut bodies, ahead) = (begun(), 3_000_000_000);
+    for (second, value) in [(0, 1), (10, 2222), (30, 3)] {
+        set(&mut bodies, ahead + second, 41, value);
+    }
+    let site = site_with(&bodies);
+    let report = |from| site.serve("report", &format!("cell=paint&from={}", at(ahead + from)));
+    assert_says(&report(5).unwrap(), &["2222", "2 in all"]);
+    assert_says(&report(60).unwrap_err(), &["is still to come"]);
+}
+
+/// Bug 4053. The outage is from second 10 to 100, and the write comes at 101.
+#[test]
+fn a_leader_with_a_slow_clock_hides_neither_the_break_before_its_term_nor_its_writes() {
+    for slow in [50, 3600, 300_000_000] {
+        let mut bodies = begun();
+        set(&mut bodies, 10, 40, 1);
+        bodies.push(term(100 - slow, true));
+        set(&mut bodies, 101 - slow, 40, 2);
+        let (time, text) = (after(103 * SECOND), &qgate_chain::step_in_words(slow * SECOND));
+        let (origin, topic) = (ORIGIN, Topic::ClockStep);
+        bodies.push(Record::Note { origin, time, topic, node: "b", text }.to_body());
+        set(&mut bodies, 200, 40, 3);
+        set(&mut bodies, 300, 40, 4);
+        let site = site_with(&bodies);
+        let notes = |[from, to]: [i64; 2]| {
+            site.qgate(&format!("log a --from {} --to {}", at(from), at(to))).expect(0, "").err
+        };
+        assert_says(&between(&site, [70, 72]), &["no two nodes ran"]);
+        assert_says(&notes([70, 72]), &["no two nodes ran"]);
+        assert_says(&notes([101, 102]), &["clocks differed"]);
+        assert_says(&between(&site, [190, 210]), &[GUARDED]);
+        assert_eq!(notes([190, 210]), "");
     }
 }

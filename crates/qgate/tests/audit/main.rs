@@ -10,6 +10,7 @@ mod clocks;
 mod cold_storage;
 mod damage;
 mod edits;
+mod endings;
 mod export;
 mod feed;
 mod forgeries;

@@ -137,12 +137,18 @@ impl Audit {
         for node in NODES {
             nodes.say_of_paint(node, Replica { leads: node == "a", ..in_quorum(len) });
         }
-        let query = Query::from_url_query(&format!("{query}&partial=true")).unwrap();
         let labels = Labels { plant: Some(self.site.plant()), ..Labels::default() };
-        let mut out = Vec::new();
-        qgate_audit::answer(&mut nodes.remote(), &query, &labels, &mut out)
-            .map_err(|it| it.to_string())?;
-        Ok(String::from_utf8(out).unwrap())
+        let ask = |more: &str| {
+            let (query, mut out) = (Query::from_url_query(&format!("{query}{more}")), Vec::new());
+            qgate_audit::answer(&mut nodes.remote(), &query.unwrap(), &labels, &mut out)
+                .map(|()| String::from_utf8(out).unwrap())
+                .map_err(|it| it.to_string())
+        };
+        let answer = ask("&partial=true")?;
+        if WARNINGS.iter().any(|it| answer.contains(it)) && ask("").is_ok() {
+            return Err("without `partial`, it passes for whole".into());
+        }
+        Ok(answer)
     }
 
     /// The second after the last that a copy can speak of.

@@ -10,15 +10,16 @@ use qgate_history::BLOCK_RECORDS;
 use crate::breaks::term;
 use crate::guard::{at, guard_note, layout};
 use crate::modelled::{closed, opened};
-use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, settle};
+use crate::records::{CONFIRMED, DROPPED, ORIGIN, SECOND, after, command, outcome, settle};
 use crate::report::event;
 use crate::revised::Revised;
 use crate::site::Site;
 
 const LOT: u8 = 50;
 const WATCHED: u8 = 42;
-const OTHERS: &str = "[[cell.controller]]\nname='twin'\naddress='127.0.0.9:5020'\nport=6002\n\
-    [[cell.controller]]\nname='belt'\naddress='127.0.0.8:5020'\nport=6003\ngateway=true\n";
+const TWIN: &str = "[[cell.controller]]\nname='twin'\naddress='127.0.0.9:5020'\nport=6002\n";
+const BELT: &str =
+    "[[cell.controller]]\nname='belt'\naddress='127.0.0.8:5020'\nport=6003\ngateway=true\n";
 
 /// A device and one of its registers. The oven is device 0 under any name and unit id, and the
 /// belt's units are devices of their own.
@@ -56,6 +57,7 @@ pub(super) struct Plant {
     values: BTreeMap<Register, BTreeMap<i64, u16>>,
     oven: &'static str,
     tag: &'static str,
+    has_belt: bool,
     lot: u16,
     /// How many seconds the clocks are ahead.
     ahead: i64,
@@ -67,7 +69,7 @@ pub(super) struct Plant {
 }
 
 /// The first [`UNLOGGED_CHANGES`] change values without a write, or at another time than it has.
-const EVENTS: [fn(&mut Plant); 12] = [
+const EVENTS: [fn(&mut Plant); 14] = [
     Plant::release,
     Plant::lose_records,
     Plant::pass_connection,
@@ -76,12 +78,14 @@ const EVENTS: [fn(&mut Plant); 12] = [
     Plant::unguard_oven,
     Plant::roll_back,
     Plant::run_with_a_wrong_clock,
+    Plant::stall_a_write,
+    Plant::remove_belt,
     Plant::lose_power,
     Plant::rename,
     Plant::change_tags,
     Plant::step_clocks,
 ];
-pub(super) const UNLOGGED_CHANGES: usize = 8;
+pub(super) const UNLOGGED_CHANGES: usize = 10;
 
 pub(super) fn register(controller: &str, unit: u8, address: u8) -> Register {
     (if controller == "belt" { unit } else { 0 }, address)
@@ -103,6 +107,7 @@ impl Plant {
             values,
             oven,
             tag,
+            has_belt: true,
             lot: 100,
             ahead,
             owed,
@@ -157,7 +162,7 @@ impl Plant {
     }
 
     fn file(&self) -> String {
-        self.chain.plant.replace("oven", self.oven) + OTHERS
+        self.chain.plant.replace("oven", self.oven) + TWIN + if self.has_belt { BELT } else { "" }
     }
 
     fn tags(&self) -> String {
@@ -278,7 +283,59 @@ impl Plant {
         let shown = self.tick();
         self.log(guard_note(Topic::Idle, shown, ""));
         let end = self.lapse(Self::bypass);
-        self.log(term(end, true));
+        let slow = [0, 0, 3600, 300_000_000][self.rng.usize(..4)];
+        self.log(term(end - slow, true));
+        if slow > 0 {
+            let (origin, time, topic) = (ORIGIN, after(end * SECOND), Topic::ClockStep);
+            let text = &qgate_chain::step_in_words(slow * SECOND);
+            self.log(Record::Note { origin, time, topic, node: "b", text }.to_body());
+        }
+    }
+
+    /// The oven runs a command only after a later one, which may come under another name or unit id.
+    fn stall_a_write(&mut self) {
+        let ways = [(self.oven, 1), (self.oven, 255), ("twin", 1)];
+        let [first, second] = [(); 2].map(|()| ways[self.rng.usize(..ways.len())]);
+        let (shown, address) = (self.tick(), self.rng.u8(40..=WATCHED));
+        let (plain, answered) =
+            ([6, 0, address, 0, 8], |answer| Outcome::Forwarded { waited_us: 5, answer });
+        let (pdu, ends): (&[u8], _) = match self.rng.u8(..6) {
+            0 => (&plain, vec![]),
+            1 => (&plain, vec![Outcome::InDoubt]),
+            2 => (&plain, vec![Outcome::InDoubt, CONFIRMED]),
+            3 => (&plain, vec![answered(Answer::Pdu(&[0x86, 5][..]))]),
+            4 => (&[100, 1], vec![answered(Answer::Unknown)]),
+            _ => (&plain, vec![CONFIRMED]),
+        };
+        let of = self.chain.bodies.len() as u64;
+        let stalled = Write { unit: first.1, ..command(first.0, shown * SECOND - 300_000, pdu) };
+        self.log(Record::Write(stalled).to_body());
+        // One leader waits for a controller's answer, unless it has given that up.
+        if ends == [CONFIRMED] && first.0 == second.0 {
+            self.log(term(shown, false));
+        }
+        let later = [6, 0, address, 0, 9];
+        let write = Write { unit: second.1, ..command(second.0, shown * SECOND, &later) };
+        let (index, old) =
+            (settle(&mut self.chain.bodies, write, CONFIRMED), self.value((0, address), self.now));
+        self.deeds.push(Deed { index, second: self.now, old, new: 9 });
+        self.put((0, address), 8);
+        ends.into_iter().for_each(|end| self.log(outcome(of, end)));
+    }
+
+    /// The belt is out of the plant file for a while, in which the oven may get another name.
+    fn remove_belt(&mut self) {
+        self.has_belt = false;
+        self.revise(true, Some(Names::Changed));
+        self.lapse(|plant| {
+            plant.now += 20;
+            plant.put((1, 40), 7);
+            if plant.rng.bool() && !plant.is_silent {
+                plant.rename();
+            }
+        });
+        self.has_belt = true;
+        self.revise(true, Some(Names::Kept));
     }
 
     /// The stations' node starts with a wrong clock, and takes its peers' time before any write.

@@ -1,7 +1,7 @@
 //! Asks each peer for its clock every second, on a connection and a thread of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind::ConnectionRefused;
+use std::io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::thread;
@@ -89,8 +89,9 @@ impl PeerClocks {
                 return;
             }
             let connected = handshake::connect(&setup, peer, Purpose::Clock);
-            let may_start =
-                matches!(&connected, Err(HandshakeError::Io(it)) if it.kind() == ConnectionRefused);
+            let away = [ConnectionRefused, TimedOut, HostUnreachable, NetworkUnreachable];
+            let is_away =
+                matches!(&connected, Err(HandshakeError::Io(it)) if away.contains(&it.kind()));
             let converse = || -> Option<()> {
                 let mut stream = connected.ok()?;
                 stream.sock.set_read_timeout(Some(ASK_GAP)).ok()?;
@@ -111,8 +112,8 @@ impl PeerClocks {
             if converse().is_none() {
                 self.hear(&setup, peer, None);
                 first_try = None;
-                // A peer that starts may bring a quorum, so it must be heard before a write is dated.
-                let is_urgent = may_start && !revise(|it| it).is_settled;
+                // A peer that returns may bring a quorum, so it must be heard before a write is dated.
+                let is_urgent = is_away && !revise(|it| it).is_settled;
                 let gap = if is_urgent { Duration::ZERO } else { started.elapsed() / 10 };
                 thread::sleep(gap.clamp(ASK_GAP / 100, ASK_GAP));
             }

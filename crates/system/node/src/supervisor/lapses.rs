@@ -22,6 +22,7 @@ use qgate_history::BLOCK_RECORDS;
 
 use super::{STEP_CHECK_GAP, Supervisor};
 use crate::clock;
+use crate::path_checks::Misses;
 
 const FILE: &str = "guarded";
 const BACK: &str = "guarded again";
@@ -33,6 +34,7 @@ const RECORDS_AT_ONCE: u64 = 64 * BLOCK_RECORDS;
 pub(super) struct Lapses {
     cells: BTreeMap<String, Account>,
     addresses: Option<Watch>,
+    pub(super) misses: Misses,
     /// The last sighting at each address that has been taken into account.
     heard: BTreeMap<IpAddr, Instant>,
     started_at: WallTime,
@@ -99,7 +101,7 @@ pub(super) fn follow(node: &mut Supervisor) {
         let Some(account) = lapses.cells.get_mut(&cell.name) else { continue };
         account.update_lines(&cell.name);
         if !account.bypasses.is_empty()
-            && let Some(mut sightings) = account.catch_up(node, &cell.name)
+            && let Some((mut sightings, hears_all)) = account.catch_up(node, &cell.name)
         {
             // A node that didn't see a bypass begin still has the controller's answer from before it.
             for bypass in account.bypasses.values() {
@@ -108,6 +110,12 @@ pub(super) fn follow(node: &mut Supervisor) {
                 {
                     node.surroundings.addresses.confirm_isolation(address);
                     sightings.isolated.retain(|&it| it != address);
+                }
+                // If the controller never left, the witness heard a spare, which two nodes may not hear.
+                let has_left = |it| lapses.misses.lock().get(it) >= Some(&bypass.since);
+                if bypass.adopted_at.is_some() && !hears_all {
+                    let stayed = bypass.address.as_ref().filter(|it| !has_left(*it));
+                    sightings.isolated.retain(|it| Some(it) != stayed);
                 }
             }
             account.judge(&BTreeMap::from_iter(retrofitted(cell)), &sightings, now);
@@ -283,11 +291,13 @@ impl Account {
     }
 
     /// Reads the other nodes' notes. A node that may lack some must note nothing, since a late note
-    /// puts all earlier values in doubt.
-    fn catch_up(&mut self, node: &Supervisor, cell: &str) -> Option<Sightings> {
+    /// puts all earlier values in doubt. It also says whether both peers have had their say.
+    fn catch_up(&mut self, node: &Supervisor, cell: &str) -> Option<(Sightings, bool)> {
         let (id, looked) = (CellId::of(cell), self.looked.take());
-        let sightings = node.loops.of(cell).with_engine(move |engine, _| engine.sightings(id));
-        let sightings = sightings.recv().ok()??;
+        let sightings = node.loops.of(cell).with_engine(move |engine, _| {
+            Some((engine.sightings(id)?, engine.cell_status(id)?.silent.is_empty()))
+        });
+        let (sightings, hears_all) = sightings.recv().ok()??;
         self.looked = Some((Instant::now(), sightings.len));
         // A look from before a pause, or from an earlier bypass, is too far behind to go by.
         let earlier = looked.filter(|it| it.0.elapsed() < 2 * STEP_CHECK_GAP).map(|it| it.1);
@@ -297,7 +307,7 @@ impl Account {
         }
         let chain = Source::of_store(node.store()).and_then(|it| it.chain(cell));
         // Damage hides at most an end, and then this node logs another.
-        let Ok(chain) = chain else { return Some(sightings) };
+        let Ok(chain) = chain else { return Some((sightings, hears_all)) };
         let (held, from) = (chain.range(), self.bypasses.values().map(|it| it.from).min()?);
         let start = from.max(self.read_to).clamp(held.start, held.end);
         let records = start..held.end.min(start + RECORDS_AT_ONCE);
@@ -307,7 +317,7 @@ impl Account {
         }
         self.read_to = records.end;
         // The folder is always a little behind a busy cell.
-        (self.read_to >= earlier.unwrap_or(sightings.len)).then_some(sightings)
+        (self.read_to >= earlier.unwrap_or(sightings.len)).then_some((sightings, hears_all))
     }
 
     fn handle_record(&mut self, record: &Record<'_>) {

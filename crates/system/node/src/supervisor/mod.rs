@@ -156,6 +156,7 @@ impl Supervisor {
             surroundings.setup.clone(),
             surroundings.addresses.clone(),
             loops.clone(),
+            lapses.misses.clone(),
         )?;
         let _outlines = outlines::start(surroundings.store.clone(), surroundings.setup.clone())?;
         let (listeners, cells) = Default::default();

@@ -114,7 +114,9 @@ impl<'a> View<'a> {
 
     /// Whether the moment may lie before a write reached its controller.
     fn may_precede(&self, cause: &Cause) -> bool {
-        cause.index >= self.sure_len || self.is_timed && self.time < cause.arrived_by()
+        cause.index >= self.sure_len
+            || cause.overlap.reaches(self.ledger.len, false)
+            || self.is_timed && self.time < cause.arrived_by()
     }
 }
 
