@@ -148,8 +148,8 @@ fn a_leader_with_a_slow_clock_hides_neither_the_break_before_its_term_nor_its_wr
         let (time, text) = (after(103 * SECOND), &qgate_chain::step_in_words(slow * SECOND));
         let (origin, topic) = (ORIGIN, Topic::ClockStep);
         bodies.push(Record::Note { origin, time, topic, node: "b", text }.to_body());
-        set(&mut bodies, 200, 40, 3);
-        set(&mut bodies, 300, 40, 4);
+        set(&mut bodies, 5000, 40, 3);
+        set(&mut bodies, 5100, 40, 4);
         let site = site_with(&bodies);
         let notes = |[from, to]: [i64; 2]| {
             site.qgate(&format!("log a --from {} --to {}", at(from), at(to))).expect(0, "").err
@@ -157,7 +157,7 @@ fn a_leader_with_a_slow_clock_hides_neither_the_break_before_its_term_nor_its_wr
         assert_says(&between(&site, [70, 72]), &["no two nodes ran"]);
         assert_says(&notes([70, 72]), &["no two nodes ran"]);
         assert_says(&notes([101, 102]), &["clocks differed"]);
-        assert_says(&between(&site, [190, 210]), &[GUARDED]);
-        assert_eq!(notes([190, 210]), "");
+        assert_says(&between(&site, [4990, 5010]), &[GUARDED]);
+        assert_eq!(notes([4990, 5010]), "");
     }
 }

@@ -49,6 +49,7 @@ impl LastValues {
         *addresses += read.map_or(0, |read| read.count() as usize);
         values.add_later(&write, &entry.resolution);
         let unanswered = self.unanswered.entry(entry.cell.clone()).or_default();
+        let is_unsure = entry.is_exposed || unanswered.may_overtake(entry.index, &write);
         values.blur(
             &write,
             &unanswered.follow((entry.index, &write, &entry.resolution), values.wiring()),
@@ -59,7 +60,7 @@ impl LastValues {
         }
         let is_ordinary = entry.resolution.is_confirmed(write.pdu) && !write.version.is_denied();
         entry.old_values =
-            Some(old.into_iter().map(|it| it.flatten().filter(|_| !entry.is_exposed)).collect());
+            Some(old.into_iter().map(|it| it.flatten().filter(|_| !is_unsure)).collect());
         is_ordinary && is_repeat(&Filter::default(), entry)
     }
 

@@ -169,7 +169,12 @@ impl Changes {
             let Record::Write(write) = record else { continue };
             if let Some(((place, entry), span)) = entry.and_then(|it| Some((it, span_of(&write)?)))
             {
-                let is_unsure = entry.is_exposed || resolved.is_out_of_order(linked.index);
+                let is_unsure = entry.is_exposed
+                    || resolved.is_out_of_order(linked.index)
+                    || self
+                        .unanswered
+                        .as_ref()
+                        .is_some_and(|it| it.may_overtake(linked.index, &write));
                 let old_value = |address| {
                     let found = self.since.get(&write, span.table, address);
                     // Function 23 can match by its read, and write anywhere.

@@ -117,7 +117,7 @@ impl Resolver {
         for index in self.chain.runs(first..next + 1).chain(later) {
             // A term may begin in any run before a write's first outcome.
             let skips = unread >= index || resolved.writes().all(|it| it.2.outcome.is_some());
-            for run in self.chain.runs(if skips { index } else { unread }..index + 1) {
+            for run in self.chain.runs(unread..index).filter(|_| !skips).chain([index]) {
                 read.push(self.statements(run)?);
                 resolved.apply(&read);
             }

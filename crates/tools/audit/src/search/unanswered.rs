@@ -74,6 +74,15 @@ impl Unanswered {
         all
     }
 
+    /// Whether the next write may have found one of its addresses without an earlier write's value.
+    pub(crate) fn may_overtake(&self, index: u64, write: &Write<'_>) -> bool {
+        let mut earlier = self.under_way.iter().filter(|it| it.0.reaches(index, false));
+        earlier.any(|(_, Straggler { command, .. })| {
+            let spans = Span::changed_by(&command.2).zip(Span::changed_by(write.pdu));
+            command.0 == write.controller && spans.is_none_or(|(one, other)| one.overlaps(&other))
+        })
+    }
+
     /// Takes in the next write, and gives those of its addresses that one of them may change after it.
     pub(crate) fn follow(
         &mut self,

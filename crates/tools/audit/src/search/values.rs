@@ -320,8 +320,7 @@ fn parts(span: Span) -> impl Iterator<Item = (u16, Span)> {
 
 /// What a write is known to have left at each address.
 fn left_by<'a>(write: &Write<'a>, resolution: &Resolution) -> impl Fn(u16) -> Value + use<'a> {
-    let is_certain = resolution.answer(write.pdu).is_some_and(|it| is_usual_answer(write.pdu, it))
-        && resolution.overlap.overtaken_from.is_none();
+    let is_certain = resolution.answer(write.pdu).is_some_and(|it| is_usual_answer(write.pdu, it));
     let effect = qgate_modbus::Write::decode(write.pdu).filter(|_| is_certain);
     move |address| effect?.left_at(address)
 }
