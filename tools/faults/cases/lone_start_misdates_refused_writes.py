@@ -18,7 +18,8 @@ BUG, EXPECT = 4053, Expect.SOUND
 REFUSED = range(100, 105)
 
 
-def run(trigger: bool) -> None:
+def refuse_in_a_cut(trigger: bool) -> tuple[Plant, tuple[str, str], float]:
+    """Also returns the time of those writes, and by how many seconds the log misdates them."""
     plug("plc", f"{NETWORK_DEVICE[0]}/24")
     Device(NETWORK_DEVICE, "plc")
     plant, clock = Plant(settings="", on_network=True).start_all(), Clock(-3600 * trigger)
@@ -42,9 +43,15 @@ def run(trigger: bool) -> None:
 
     plant.await_health()
     require(within(PATIENCE, lambda: len(logged()) == len(REFUSED), 1), "they were not logged")
-    time.sleep(3)
+    return plant, (start, end), min(logged())
+
+
+def run(trigger: bool) -> None:
+    plant, (start, end), error = refuse_in_a_cut(trigger)
+    is_set = within(PATIENCE, lambda: not trigger or "clock_step" in str(plant.log("--events")), 1)
+    require(is_set, "a's clock was not set right")
     done = plant.qgate("log", "--plant", FILE, "--format", "jsonl", "--from", start, "--to", end)
     found = sum(f'"values":[{it}]' in done.stdout for it in REFUSED)
     is_silent = done.returncode == 0 and not done.stderr.strip()
-    figures = f"dated {min(logged()):.0f} s off; the search has {found} of {len(REFUSED)}"
+    figures = f"dated {error:.0f} s off; the search has {found} of {len(REFUSED)}"
     verdict(found < len(REFUSED) and is_silent, f"{figures}, and says {done.stderr.strip()!r}")

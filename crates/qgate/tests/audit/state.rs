@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use qgate_audit::log::Utc;
-use qgate_chain::{Outcome, Record, Write};
+use qgate_chain::{Answer, Outcome, Outcomes, Record, Write};
 use serde_json::Value;
 
 use crate::modelled::{Modelled, closed, opened};
@@ -33,7 +33,11 @@ pub(crate) fn check(
         let [unit, address] = ["unit", "address"].map(|it| line[it].as_u64().unwrap());
         let register = (controller, unit as u8, address as u16);
         missing.retain(|it| *it != register);
-        *counts.entry(line["uncertain"].as_str().unwrap_or("certain").into()).or_default() += 1;
+        let kind = match line["uncertain"].as_str().unwrap_or("certain") {
+            "straggler" => kind_of_straggler(run, &line)?,
+            other => other,
+        };
+        *counts.entry(kind.into()).or_default() += 1;
         assert_eq!(line["value"].is_null(), line["uncertain"].is_string(), "{line}");
         let truth = run.value(register, time).map(f64::from);
         if !line["value"].is_null() && line["value"].as_f64() != truth {
@@ -41,6 +45,25 @@ pub(crate) fn check(
         }
     }
     missing.first().map_or(Ok(()), |it| Err(format!("{it:?} is missing at {}", Utc(after(time)))))
+}
+
+/// It is "unended" if it went to another unit id, or was answered at last. A write that was
+/// answered at once is no straggler.
+fn kind_of_straggler(run: &Modelled, line: &Value) -> Result<&'static str, String> {
+    let index = line["why_index"].as_u64().unwrap();
+    let Ok(Record::Write(write)) = Record::decode(&run.bodies[index as usize]) else {
+        return Err(format!("no write is behind {line}"));
+    };
+    let lists = run.bodies[index as usize..].iter().filter_map(|it| Outcomes::of_valid(it));
+    let mut ends = lists.flatten().filter(|it| it.0 == index).map(|it| it.1);
+    let is_answer =
+        |it| matches!(it, Outcome::Forwarded { answer: Answer::Echo | Answer::Pdu(_), .. });
+    let first = ends.next();
+    if line["controller"] != write.controller || first.is_some_and(is_answer) {
+        return Err(format!("the write behind {line} had ended"));
+    }
+    let is_amended = first == Some(Outcome::InDoubt) && ends.next().is_some_and(is_answer);
+    Ok(if line["unit"] != write.unit || is_amended { "unended" } else { "straggler" })
 }
 
 #[test]
@@ -69,8 +92,11 @@ fn after_every_kind_of_fault_a_value_is_right_or_uncertain() {
     }
     println!("{counts:?}");
     // That doubt is named only if there is no other, and the model's faults come every few seconds.
-    assert!(counts["straggler"] < counts["certain"] / 4, "{counts:?}");
-    assert!(4 * (counts["certain"] + counts["straggler"]) > counts.values().sum(), "{counts:?}");
+    let undoubted = counts["certain"] + counts["unended"];
+    assert!(counts["straggler"] < undoubted / 4, "{counts:?}");
+    assert!(4 * (undoubted + counts["straggler"]) > counts.values().sum(), "{counts:?}");
+    // Its broadcasts are never answered, and come many times a minute.
+    assert!(counts["unended"] < counts["certain"], "{counts:?}");
     for doubt in "in_doubt under_way no_answer exception odd_answer masked read other_unit released lost passed changing".split(' ') {
         assert!(counts.contains_key(doubt), "no case of {doubt} in {counts:?}");
     }
