@@ -13,6 +13,7 @@ Readers on a node took the machine's clock, and cut the period to it. A break en
 - A node's readers go by the time that dates its records. The present is never before the last record, and a report that would begin after it is refused.
 - A break's end moves by the step with which its leader's clock was set right. One that would still end before it began lasts until the first record of a later time.
 - A search has a note if a write that came in its time was dated outside it.
+- A search looks for open lapses both where the records first pass its start, and where they last do. The model found that one: a misdated term, blocks later, hid a cell's removal.
 - A node whose time isn't settled keeps asking a peer that is cut off, as it did one that was starting.
 
 The dates themselves stay wrong, which is [4300](4300-returning-node-misdates-writes.md).

@@ -52,7 +52,9 @@ fn one_leader_keeps_its_order_however_late_it_logs_an_answer() {
 
 #[test]
 fn an_unanswered_vendors_command_doubts_the_writes_of_the_next_minute() {
-    for (answer, expected) in [(Answer::Pdu(&[100, 1][..]), "2 3"), (Answer::Unknown, "straggler 3")] {
+    for (answer, expected) in
+        [(Answer::Pdu(&[100, 1][..]), "2 3"), (Answer::Unknown, "straggler 3")]
+    {
         let said = after_command(&[100, 1], |bodies, index| {
             bodies.push(outcome(index, Outcome::Forwarded { waited_us: 5, answer }));
             set(bodies, 12, 41, 2);

@@ -299,14 +299,19 @@ impl Audit {
 #[test]
 fn every_certain_value_is_true_and_every_change_and_lapse_is_told() {
     let seeds = std::env::var("QGATE_STATE_SEEDS").map_or(6, |it| it.parse().unwrap());
-    let mut all = BTreeMap::<_, u32>::new();
+    let (mut all, mut failures) = (BTreeMap::<_, u32>::new(), Vec::new());
     for some in Vec::from_iter(0..seeds).chunks(6) {
         let start = |&seed: &u64| (seed, thread::spawn(move || audit(seed, Mix::Eventful)));
         for (seed, run) in Vec::from_iter(some.iter().map(start)) {
-            let counts = run.join().unwrap().unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-            counts.into_iter().for_each(|(kind, count)| *all.entry(kind).or_default() += count);
+            let counts =
+                run.join().unwrap().map_err(|why| failures.push(format!("seed {seed}: {why}")));
+            counts
+                .into_iter()
+                .flatten()
+                .for_each(|(kind, count)| *all.entry(kind).or_default() += count);
         }
     }
+    assert!(failures.is_empty(), "{failures:#?}");
     println!("{all:?}");
     assert!(["certain", "guarded", "hidden"].iter().all(|it| u64::from(all[it]) > 20 * seeds));
 }

@@ -47,7 +47,8 @@ pub(super) struct Pages {
     pub(super) budget: Budget,
     /// How many pages are made at once.
     pub(super) batch_len: usize,
-    /// The last two runs that begin before the request's times, once there is a plan.
+    /// The two runs that lead up to the request's times, newest first. A wrong clock can date a record
+    /// before those times or after them, so it has both the first and the last such pair.
     lead_in: Vec<u64>,
     /// The first runs that end after those times.
     lead_out: Vec<u64>,
@@ -126,7 +127,11 @@ impl Pages {
             let is_recent = |it: &Scope| times.start.since(it.latest) <= holes::REMINDER_GAP_MAX;
             self.lapse_runs =
                 earlier.clone().filter(|it| is_recent(&it.1)).map(|it| it.0).collect();
-            self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
+            let first = scopes.iter().find(|it| it.1.latest >= times.start).map(|it| it.0);
+            let earlier = earlier.map(|&(run, _)| run).rev();
+            let leading = earlier.clone().filter(|&run| first.is_none_or(|first| run <= first));
+            let both = BTreeSet::from_iter(earlier.take(2).chain(leading.take(2)));
+            self.lead_in = both.into_iter().rev().collect();
             let later = scopes.iter().skip_while(|(_, scope)| scope.latest < times.end);
             self.lead_out = later.map(|&(run, _)| run).take(BACKLOG_RUNS_MAX + 2).collect();
             self.misdating_runs = misdating::runs_of(&scopes, times);
@@ -249,7 +254,7 @@ impl Pages {
 
     /// Whether a search for writes meets a time that a controller spent out of the plant file.
     pub(super) fn meets_absence(&self, records: &Range<u64>) -> Result<bool, Error> {
-        let start = self.lead_in.first().map_or(records.start, |&it| it.max(records.start));
+        let start = self.lead_in.last().map_or(records.start, |&it| it.max(records.start));
         Ok(self.request.kinds == Kinds::Writes
             && self.resolver.chain.has_absence(&(start..records.end), &self.times())?)
     }
@@ -268,15 +273,21 @@ impl Pages {
             return false;
         };
         let chain = &self.resolver.chain;
-        let mut start = None;
-        for &run in &self.lead_in {
+        let (mut start, mut first_later) = (None, None);
+        for &run in self.lead_in.iter().rev() {
             // Damage out here is an error only for a search that covers it.
             _ = chain.skim(run..run + BLOCK_RECORDS, |index, record| {
+                first_later =
+                    first_later.or(record.time().filter(|&it| it >= times.start).map(|_| index));
                 start = start.max(record.time().filter(|&it| it < times.start).map(|_| index + 1));
             });
         }
         let start = start.or(runs.first().copied()).unwrap_or(0).max(records.start);
-        Passages::before(chain, start.min(chain.range().end)).is_ok_and(|it| !it.is_empty())
+        let is_open = |index: u64| {
+            Passages::before(chain, index.min(chain.range().end)).is_ok_and(|it| !it.is_empty())
+        };
+        is_open(start)
+            || first_later.is_some_and(|it| (records.start..start).contains(&it) && is_open(it))
     }
 
     /// The pages of `runs`, cut to `records`, without old values.
