@@ -124,7 +124,10 @@ impl Plant {
                 plant.fill_block();
             }
             if mix != Mix::Plain {
-                let kind = plant.rng.usize(..EVENTS.len());
+                let kind = match mix {
+                    Mix::Lying(kind) if round % 3 == 0 => kind,
+                    _ => plant.rng.usize(..EVENTS.len()),
+                };
                 plant.is_silent = mix == Mix::Lying(kind);
                 EVENTS[kind](&mut plant);
                 plant.is_silent = false;

@@ -14,6 +14,7 @@ use crate::state::Overlap;
 
 /// One step of a search.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every item is an entry")]
 pub enum Item {
     /// A match.
     Entry(Entry),
