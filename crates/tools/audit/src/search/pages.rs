@@ -17,7 +17,7 @@ use super::room::Budget;
 use super::shapes::Shapes;
 use super::tally::Tallies;
 use super::timeline::Timeline;
-use super::{absences, retries};
+use super::{misdating, retries};
 use crate::chain::Chain;
 use crate::error::Error;
 use crate::guard::{GuardNote, Passages, is_removed_at, is_unguarded_at};
@@ -47,7 +47,8 @@ pub(super) struct Pages {
     pub(super) budget: Budget,
     /// How many pages are made at once.
     pub(super) batch_len: usize,
-    /// The last two runs that begin before the request's times, once there is a plan.
+    /// The two runs that lead up to the request's times, newest first. A wrong clock can date a record
+    /// before those times or after them, so it has both the first and the last such pair.
     lead_in: Vec<u64>,
     /// The first runs that end after those times.
     lead_out: Vec<u64>,
@@ -57,6 +58,8 @@ pub(super) struct Pages {
     break_ends: (Vec<Range<u64>>, bool),
     /// The records that may note that two clocks differed in the request's times.
     dispute_notes: Vec<Range<u64>>,
+    /// The runs that may hold writes of those times under other dates.
+    misdating_runs: Vec<u64>,
     shapes: Option<Shapes>,
     /// Covers the runs of the plan, in a search that has a use for it.
     pub(super) timeline: Timeline,
@@ -101,6 +104,7 @@ impl Pages {
             lapse_runs: Vec::new(),
             break_ends: Default::default(),
             dispute_notes: Vec::new(),
+            misdating_runs: Vec::new(),
             shapes,
             timeline: Timeline::default(),
             amendable: BTreeMap::new(),
@@ -123,9 +127,14 @@ impl Pages {
             let is_recent = |it: &Scope| times.start.since(it.latest) <= holes::REMINDER_GAP_MAX;
             self.lapse_runs =
                 earlier.clone().filter(|it| is_recent(&it.1)).map(|it| it.0).collect();
-            self.lead_in = earlier.map(|&(run, _)| run).rev().take(2).collect();
+            let first = scopes.iter().find(|it| it.1.latest >= times.start).map(|it| it.0);
+            let earlier = earlier.map(|&(run, _)| run).rev();
+            let leading = earlier.clone().filter(|&run| first.is_none_or(|first| run <= first));
+            let both = BTreeSet::from_iter(earlier.take(2).chain(leading.take(2)));
+            self.lead_in = both.into_iter().rev().collect();
             let later = scopes.iter().skip_while(|(_, scope)| scope.latest < times.end);
             self.lead_out = later.map(|&(run, _)| run).take(BACKLOG_RUNS_MAX + 2).collect();
+            self.misdating_runs = misdating::runs_of(&scopes, times);
             let (noted, all) = (dispute_notes_on(times.start, times.end), &mut self.dispute_notes);
             let meets = |it: &Scope| it.earliest <= *noted.end() && *noted.start() <= it.latest;
             for &(run, _) in scopes.iter().filter(|it| meets(&it.1)) {
@@ -157,7 +166,10 @@ impl Pages {
         let (Range { start, end }, mut all) = (self.times(), Vec::<Range<u64>>::new());
         for (place, &(run, scope)) in scopes.iter().enumerate() {
             let earliest = scope.earliest.min(scopes[place.saturating_sub(1)].1.earliest);
-            if earliest < end && scope.latest >= if is_older { start } else { end } {
+            let latest =
+                scopes.get(place + 1).map_or(scope.latest, |it| it.1.latest.max(scope.latest));
+            let passes = |time| earliest < time && latest >= time;
+            if passes(start) || passes(end) || is_older && earliest < end && scope.latest >= start {
                 let from = all.pop_if(|it| it.end == run).map_or(run, |it| it.start);
                 all.push(from..run + BLOCK_RECORDS);
             }
@@ -175,10 +187,9 @@ impl Pages {
         // The chain remembers any damage.
         let all =
             ends.filter(|it| !it.is_empty()).map(|it| self.resolver.chain.breaks_in(it, *is_older));
-        let from = if *is_older { start } else { end };
         all.flatten()
             .flatten()
-            .any(|it| it.is_outage() && it.times.start < end && from <= it.times.end)
+            .any(|it| it.is_outage() && it.times.start < end && start <= it.times.end)
     }
 
     /// Whether one of two clocks that differed may have dated records of a search's times outside them.
@@ -186,7 +197,9 @@ impl Pages {
         if !matches!(self.request.kinds, Kinds::Writes | Kinds::Events) {
             return false;
         }
-        let (Range { start, end }, mut meets) = (self.times(), false);
+        let Range { start, end } = self.times();
+        let mut meets =
+            misdating::hides_write(&self.resolver.chain, &self.misdating_runs, &(start..end));
         for records in self.dispute_notes.iter().filter(|it| !it.is_empty()) {
             // The chain remembers any damage.
             _ = self.resolver.chain.skim_events(records.clone(), |_, record| {
@@ -241,10 +254,9 @@ impl Pages {
 
     /// Whether a search for writes meets a time that a controller spent out of the plant file.
     pub(super) fn meets_absence(&self, records: &Range<u64>) -> Result<bool, Error> {
-        let start = self.lead_in.first().map_or(records.start, |&it| it.max(records.start));
-        let (chain, times) = (&self.resolver.chain, self.times());
+        let start = self.lead_in.last().map_or(records.start, |&it| it.max(records.start));
         Ok(self.request.kinds == Kinds::Writes
-            && absences::has_one(&self.revisions, chain, start..records.end, &times)?)
+            && self.resolver.chain.has_absence(&(start..records.end), &self.times())?)
     }
 
     /// Adds the archive's records to its chain, and says whether that worked. It tries only once.
@@ -261,15 +273,21 @@ impl Pages {
             return false;
         };
         let chain = &self.resolver.chain;
-        let mut start = None;
-        for &run in &self.lead_in {
+        let (mut start, mut first_later) = (None, None);
+        for &run in self.lead_in.iter().rev() {
             // Damage out here is an error only for a search that covers it.
             _ = chain.skim(run..run + BLOCK_RECORDS, |index, record| {
+                first_later =
+                    first_later.or(record.time().filter(|&it| it >= times.start).map(|_| index));
                 start = start.max(record.time().filter(|&it| it < times.start).map(|_| index + 1));
             });
         }
         let start = start.or(runs.first().copied()).unwrap_or(0).max(records.start);
-        Passages::before(chain, start.min(chain.range().end)).is_ok_and(|it| !it.is_empty())
+        let is_open = |index: u64| {
+            Passages::before(chain, index.min(chain.range().end)).is_ok_and(|it| !it.is_empty())
+        };
+        is_open(start)
+            || first_later.is_some_and(|it| (records.start..start).contains(&it) && is_open(it))
     }
 
     /// The pages of `runs`, cut to `records`, without old values.

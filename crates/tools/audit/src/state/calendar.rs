@@ -128,8 +128,10 @@ impl Calendar {
     /// Gives a ledger all that the later records say of its writes.
     pub(crate) fn concluded(&self, mut ledger: Ledger) -> Result<Ledger, Error> {
         let len = ledger.len;
-        for (run, scope) in &self.scopes {
-            if run + BLOCK_RECORDS > len && scope.settles_from < len {
+        let last = self.scopes.iter().rfind(|it| it.1.settles_from < len).map(|it| it.0);
+        for (run, scope) in self.scopes.iter().filter(|it| Some(it.0) <= last) {
+            // A term may begin in any run before a write's first outcome.
+            if run + BLOCK_RECORDS > len && (scope.settles_from < len || ledger.has_pending()) {
                 let run = self.chain().run(*run)?;
                 let later = run.iter().filter(|it| it.index >= len);
                 later.for_each(|it| ledger.learn(it.index, &it.record()));
@@ -196,6 +198,16 @@ impl Calendar {
         let is_to =
             |it: &Record<'_>| matches!(it, Record::Write(it) if it.controller == controller);
         self.first_in(0, times, is_to)?.map(|index| self.time_before(index + 1)).transpose()
+    }
+
+    /// The time of the first record from `index` on that is dated after `time`.
+    pub(crate) fn first_time_after(
+        &self,
+        index: u64,
+        time: WallTime,
+    ) -> Result<Option<WallTime>, Error> {
+        let later = WallTime(time.0.saturating_add(1))..=WallTime(i64::MAX);
+        self.first_in(index, later, |_| true)?.map(|index| self.time_before(index + 1)).transpose()
     }
 
     /// Whether a node noted a step of its clock among `records`.
