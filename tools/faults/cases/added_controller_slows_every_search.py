@@ -11,7 +11,7 @@ from ..case import Expect, require, shell, verdict
 from ..modbus import Device, receive, write
 from ..plant import DEVICE, PORT, Plant, cell, controller
 
-BUG, EXPECT = 4057, Expect.FAULT
+BUG, EXPECT = 4057, Expect.SOUND
 MIXER = ("127.0.0.11", 5020)
 REVISIONS, WRITES_EACH, OPEN = 25, 1000, 50
 

@@ -458,7 +458,7 @@ impl Move<'_> {
         let (level, snapshot) = (self.status(stayer)?.level, self.client.report(new)?.snapshot);
         let levels = snapshot.levels.with_context(|| format!("{new} doesn't say its level"))?;
         let mut cells = snapshot.cells.iter().chain(&snapshot.removed_cells);
-        let is_free = cells.all(|it| it.name == self.cell.name);
+        let is_free = cells.all(|it| it.name == self.cell.name || it.status.committed == 0);
         ensure!(
             level <= if is_free { levels.newest } else { levels.confirmed },
             "the cell is at level {level}, so upgrade {new} and its hall first, and run `qgate upgrade \

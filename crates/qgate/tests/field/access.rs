@@ -82,7 +82,7 @@ fn a_retired_key_loses_its_connection_for_history() {
     let (rig, _device) = running();
     let tls = Tls::load(&Plant::load(rig.folder().join(PLANT_FILE)).unwrap(), "b").unwrap();
     let mut stream = open(tls.client_config("a"), rig.gate(0, rig.plant.nodes[0].peer_port));
-    let greeting = [level::OLDEST.to_be_bytes(), [0, 0], [u8::MAX, u8::MAX]];
+    let greeting = [level::newest().to_be_bytes(), [0, 0], [u8::MAX, u8::MAX]];
     stream.write_all(greeting.as_flattened()).unwrap();
     stream.read_exact(&mut [0; 6]).unwrap();
     let mut ask_for_no_signatures = || -> io::Result<()> {

@@ -203,12 +203,7 @@ impl<'a> Archiver<'a> {
                  {archive}/{cell} to start afresh"
             )));
         }
-        // An earlier program would take a confirmed node's records for damage.
-        if let (Some(path), level) = (archive.path(), qgate_store::confirmed_level(data)?)
-            && level > qgate_store::confirmed_level(path)?
-        {
-            qgate_store::confirm_level(path, level)?;
-        }
+        archive.path().map(qgate_store::confirmed_level).transpose()?;
         let mut heads = BTreeMap::new();
         for cell in source.cells() {
             // Whatever is wrong with a history is reported when its turn comes.
@@ -368,8 +363,18 @@ impl<'a> Archiver<'a> {
         {
             // Whoever can't write to the node's folder can't release anything from it either.
             let _ = File::create_new(mark).and_then(|mark| mark.sync_all());
+            self.mark_level(place)?;
         }
         archived
+    }
+
+    /// An earlier program would take a confirmed node's records for damage.
+    fn mark_level(&self, place: &Path) -> Result<(), Error> {
+        let level = qgate_store::confirmed_level(self.data)?;
+        if level > qgate_store::confirmed_level(place)? {
+            qgate_store::confirm_level(place, level)?;
+        }
+        Ok(())
     }
 
     /// Replaces the node's segment if it's damaged and the archive's leads to the node's next record.

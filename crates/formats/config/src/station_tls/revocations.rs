@@ -119,7 +119,7 @@ pub(super) fn is_root(certificate: &X509Certificate<'_>) -> bool {
     let is_old = [OID_PKCS1_SHA1WITHRSA, OID_PKCS1_MD5WITHRSAENC]
         .contains(&certificate.signature_algorithm.algorithm);
     certificate.subject() == certificate.issuer()
-        && (is_old || has_signed(certificate, certificate))
+        && (is_old || has_signed(certificate, certificate) || !has_usable_key(certificate))
 }
 
 /// Whether `other` may be among the authorities above `own`, and so could revoke one of those.
