@@ -24,8 +24,11 @@ await browse(async (page) => {
   await onlyAStopPasses();
   await problem.getByText("since unit 2 holding 0 may be missing").waitFor();
   await problem.getByRole("link", { name: `${cell}/${controller}` }).waitFor();
-  const metrics = await page.evaluate(async (key) => (await fetch("/metrics", { headers: { authorization: `Bearer ${key}` } })).text(), key);
-  assert.match(metrics, /qgate_interlock_missing_setpoints\{.*setpoints="unit 2 holding 0".*\} 1\n/);
+  // The page may have had that from another node, whose copy is a moment ahead of this one's.
+  const metrics = () => page.evaluate(async (key) => (await fetch("/metrics", { headers: { authorization: `Bearer ${key}` } })).text(), key);
+  const missing = /qgate_interlock_missing_setpoints\{.*setpoints="unit 2 holding 0".*\} 1\n/;
+  for (let tries = 0; tries < 300 && !missing.test(await metrics()); tries++) await page.waitForTimeout(100);
+  assert.match(await metrics(), missing);
 
   assert.equal(await write(1, 0, 6), 0);
   await onlyAStopPasses();

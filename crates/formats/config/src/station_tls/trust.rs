@@ -217,8 +217,8 @@ impl StationTrust {
             if let Some(other) = above(parsed).map(|it| it.subject()) {
                 if !(has_top && revocations.has_list_by(parsed)) {
                     misplaced.get_or_insert(format!(
-                        "{subject} is no root, and is listed beside {other}, which could then not \
-                         revoke it; list its root in its place, and have its stations send it with \
+                        "{subject} is no root, and is listed beside {other}, so it could neither \
+                         expire nor be revoked; list its root in its place, and have its stations send it with \
                          their own"
                     ));
                 }

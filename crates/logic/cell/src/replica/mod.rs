@@ -27,6 +27,9 @@ use crate::placement::{Load, Probation};
 use crate::request::Event;
 use crate::wire::Message;
 
+/// How long a slow node goes without a leader before it says so.
+const BRIDGE_SLOW_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
+
 pub(crate) struct Replica {
     key: CellKey,
     pub(crate) consensus: Consensus,
@@ -511,18 +514,20 @@ impl Replica {
             Connectivity::Both
         };
         // A node that has just come back may lack its leader only because that link is slower to open.
-        // A slow one keeps losing it, whichever node leads.
-        let is_stranded = |third: &Status| !third.health.has_leader && !third.health.is_slow;
         let third_is_stranded = links[third(peer)].alive_for(now) >= CONNECT_TIME
-            && self.consensus.known(third(peer)).is_some_and(is_stranded);
+            && self.consensus.known(third(peer)).is_some_and(|third| !third.health.has_leader);
+        // A slow node keeps losing its leader for a moment, whichever leads, so that asks for no bridge.
+        let is_slow = self.is_slow(host);
+        let is_brief =
+            self.gate.ingress.stranded_since().is_none_or(|it| now < it + BRIDGE_SLOW_AFTER);
         let controllers = self.gate.controllers();
         Health {
             rank: self.consensus.rank(),
             fitness,
             connectivity,
             cable: self.consensus.cable(host),
-            is_slow: self.is_slow(host),
-            has_leader: route.has_leader(),
+            is_slow,
+            has_leader: route.has_leader() || is_slow && is_brief,
             bridges: third_is_stranded
                 && route.term_at(peer).is_some()
                 && controllers.could_bridge(host, &self.consensus),

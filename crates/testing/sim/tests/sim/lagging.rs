@@ -176,6 +176,20 @@ fn a_distant_node_that_keeps_losing_its_leader_moves_no_lead() {
 }
 
 #[test]
+fn a_distant_node_that_is_cut_from_the_leader_gets_a_bridge() {
+    let mut world = plant(Settings::default(), 0);
+    world.inject(Fault::Delay(A, ms(8)), FOR_GOOD);
+    world.run_for(ms(3_000));
+    let leader = world.leader(0).filter(|&it| it != A).unwrap();
+    for (from, to) in [(leader, A), (A, leader)] {
+        world.inject(Fault::HoldLink(from, to), FOR_GOOD);
+    }
+    world.run_for(ms(5_000));
+    assert_eq!(world.leader(0), Some(3 - A - leader));
+    passes(world);
+}
+
+#[test]
 fn a_distant_node_that_restarts_gets_no_lead() {
     let mut world = plant(Settings::default(), 0);
     world.inject(Fault::Kill(A, Moment::Now), ms(500));
