@@ -61,6 +61,28 @@ fn a_node_that_is_catching_up_takes_writes_however_many_it_has_dropped() {
     passes(world);
 }
 
+/// Bug 4360. The leader's reply is lost, and its word of the commit comes before the record.
+#[test]
+fn a_node_that_has_caught_up_counts_a_drop_that_only_the_chain_shows() {
+    // No seal may put the record in the history, which the node would skip over.
+    let mut world = plant(Settings { seal_every: ms(60_000), ..Settings::default() }, 0);
+    fill_history(&mut world);
+    world.run_for(ms(130_000));
+    world.inject(Fault::StallHistory(C), ms(3_000));
+    world.inject(Fault::Wipe(C), ms(100));
+    world.run_for(ms(1_000));
+    world.inject(Fault::Pause(B, Moment::Now), ms(100));
+    world.write(C, 0).unwrap();
+    world.run_for(ms(1));
+    world.inject(Fault::CutOneWay(A, C), ms(300));
+    world.run_for(ms(1_800));
+    let status = world.status(C, 0).unwrap();
+    assert_eq!((status.phase, status.counters.dropped.iter().sum()), (Phase::Recovering, 0u64));
+    world.run_for(ms(2_000));
+    assert_eq!(world.status(C, 0).unwrap().counters.dropped.iter().sum::<u64>(), 1);
+    passes(world);
+}
+
 /// Bug 4050. It would otherwise have a minute's receipts for the next leader.
 #[test]
 fn a_node_that_is_catching_up_forgets_the_receipts_that_are_committed() {
