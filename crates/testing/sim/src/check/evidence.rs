@@ -11,7 +11,7 @@ use super::{Census, Remark};
 use crate::NodeIndex;
 use crate::address::Shared;
 use crate::clock::{Time, ms};
-use crate::history::{Cell, Delivery, History, Request, Stop};
+use crate::history::{Cell, Delivery, History, Process, Request, Stop};
 use crate::name::Name;
 
 /// A cell that no fault disturbs for this long has a leader, and has logged what its nodes know.
@@ -204,8 +204,11 @@ impl<'a> Evidence<'a> {
     /// Whether a process that learned something at `since` could bring it into the chain. A crash
     /// excuses it only if the cell was never left in peace before then, or before it was replaced.
     pub(super) fn had_time_to_log(&self, process: usize, since: Time) -> bool {
-        matches!(self.history.processes[process].stop, None | Some(Stop::Drained))
-            || self.has_settled(process, since)
+        let (own, later) = self.history.processes[process..].split_first().expect("it ran");
+        // A planned stop leaves the rest on its disk, which is scrapped if its machine is replaced.
+        let replaces = |it: &Process| it.name == own.name && Some(it.started_at) < own.stopped_at;
+        let keeps_disk = own.stop == Some(Stop::Drained) && !later.iter().any(replaces);
+        own.stop.is_none() || keeps_disk || self.has_settled(process, since)
     }
 
     /// Whether the cell had time to settle, with no fault in force, while a process was its member.

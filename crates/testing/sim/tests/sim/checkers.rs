@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use qgate_cell::Reply;
 use qgate_chain::{Answer, DropReason, Outcome, Outcomes, Record, WallTime, WriteRef};
 use qgate_sim::check::Promise;
-use qgate_sim::history::{Commit, Entry, Stop};
+use qgate_sim::history::{Commit, Entry, Process, Stop};
 use qgate_sim::{Fault, History, Moment, Settings, ms};
 
 use crate::{A, B, C, logged, passes, plant, write};
@@ -447,5 +447,23 @@ fn new_command_that_takes_the_answer_of_an_equal_one() {
         replies[again].pdu = replies[first].pdu.clone();
         let verdict = Promise::TrueConfirmations.check(&history);
         assert_eq!(verdict.is_ok(), is_excused, "{verdict:?}");
+    }
+}
+
+/// Bug 4361.
+#[test]
+fn planned_stop_excuses_a_lost_count_only_on_a_machine_that_was_just_replaced() {
+    for (stop, replaced, is_excused) in
+        [(10, None, false), (10, Some(20), false), (10, Some(5), true), (2_000, Some(1_995), false)]
+    {
+        let mut history = CLEAN.clone();
+        let arrived = history.requests[0].arrived;
+        kill_much_later(&mut history, B);
+        history.requests[0].source.set_port(u16::MAX);
+        let old = &mut history.processes[B];
+        (old.stop, old.stopped_at) = (Some(Stop::Drained), Some(arrived + ms(stop)));
+        let new = replaced.map(|at| Process { started_at: arrived + ms(at), ..old.clone() });
+        history.processes.extend(new);
+        assert_eq!(Promise::Accounted.check(&history).is_ok(), is_excused, "{stop}, {replaced:?}");
     }
 }
