@@ -1,6 +1,7 @@
 //! A controller's connection goes along when the lead moves by plan, and only then.
 
 use qgate_sim::{Fault, Moment, NODES, Parting, Settings, World, ms, us};
+use rayon::prelude::*;
 
 use crate::{A, B, C, FOR_GOOD, forwards, lost_writes, passes, plant};
 
@@ -37,28 +38,38 @@ fn it_lasts_through_a_rolling_restart_under_load() {
 }
 
 /// Bug 2882. The nodes that have led without the controller hold that against themselves for a minute.
+/// Any node may lead after it. If the writer's own does, the device must see the writer go with it.
 #[test]
 fn it_lasts_through_a_stop_soon_after_an_outage_of_the_controller() {
-    for (follower, delay) in [1, 2].into_iter().flat_map(|it| (0..12).map(move |at| (it, at))) {
-        let (mut world, _) = cell(Settings::default(), 0);
+    let moments = [1, 2].into_iter().flat_map(|it| (0..12).map(move |at| (it, at)));
+    let plants = (0..4).flat_map(|seed| NODES.map(|writer| (seed, writer)));
+    let cases = Vec::from_iter(plants.flat_map(|it| moments.clone().map(move |at| (it, at))));
+    let is_carried = |&((seed, writer), (follower, delay)): &((u64, usize), (usize, u64))| {
+        let mut world = plant(Settings { source_addresses: true, ..Settings::default() }, seed);
+        assert!(forwards(&mut world, writer));
         NODES.into_iter().for_each(|it| world.inject(Fault::CutController(it, 0), ms(3_000)));
         for _ in 0..3 {
             world.run_for(ms(800));
             world.inject(Fault::Pause(world.leader(0).unwrap(), Moment::Now), ms(100));
         }
         world.run_for(ms(11_000));
-        assert!(forwards(&mut world, C));
+        assert!(forwards(&mut world, writer));
         world.run_for(ms(100));
         let (leader, connection) = (world.leader(0).unwrap(), world.shared_connection(0));
+        assert!(connection.is_some());
         assert!(NODES.into_iter().any(|it| !world.status(it, 0).unwrap().unreached.is_empty()));
         world.inject(Fault::Shutdown(leader), FOR_GOOD);
         // The third node's trial can then pass before the successor has adopted the connection.
         world.run_for(us(250 * delay));
         world.inject(Fault::Pause((leader + follower) % 3, Moment::Now), ms(4));
         world.run_for(ms(1_000));
-        assert_eq!(world.shared_connection(0), connection, "{follower} after {delay}");
+        let is_carried = world.shared_connection(0) == connection;
+        assert_eq!(is_carried, leader != writer, "{seed} by {writer}: {follower} after {delay}");
         passes(world);
-    }
+        is_carried
+    };
+    let carried = cases.par_iter().filter(|&it| is_carried(it)).count();
+    assert!(carried >= moments.count(), "only {carried} stops had a connection to carry");
 }
 
 /// The checkers find a write that runs late or out of order, should it go along.
