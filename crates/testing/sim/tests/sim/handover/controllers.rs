@@ -76,12 +76,12 @@ fn it_lasts_through_a_stop_soon_after_an_outage_of_the_controller() {
 #[test]
 fn one_with_a_write_on_its_way_is_ended_by_a_handshake() {
     for (fault, seed) in [Fault::StallPath(A), Fault::CutController(A, 0)].into_iter().zip(0..) {
-        for delay in 0..30 {
+        for delay in 0..43 {
             let (mut world, connection) = cell(Settings::default(), seed);
             (0..20).for_each(|_| assert!(forwards(&mut world, C)));
             world.inject(fault, ms(400));
             world.write(C, 0).unwrap();
-            world.run_for(us(1_500 + 100 * delay));
+            world.run_for(us(200 + 100 * delay));
             world.inject(Fault::Shutdown(A), FOR_GOOD);
             world.run_for(ms(300));
             assert!(forwards(&mut world, C));
