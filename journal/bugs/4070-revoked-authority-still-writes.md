@@ -19,7 +19,7 @@ If no certificate is known to be the top, `apply` refuses the file. A node still
 `a_revocation_ends_every_tier_below_it…` and `an_issuing_authority_stands_for_a_root_only…` in `trust.rs`.
 
 ## What it costs
-An issuing authority of another company, listed beside the plant's own root, now needs its root in the file.
+An issuing authority of another company, listed beside the plant's own root, now needs its root in the file. If it has a list there, `init --check` can't tell it from the third tier of the plant's own root, and passes the file. So only the changelog says that its stations are shut out.
 
 ## Wrong guesses
 We first took "issued by a certificate of this name" for "below it", and a root then counted as below an issuer that had its name. We also meant to drop such an authority only once another had revoked something, but its stations would then be locked out by an unrelated revocation.

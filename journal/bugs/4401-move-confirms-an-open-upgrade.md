@@ -10,7 +10,7 @@ After its next restart that node refused its old peers, and one fault then stopp
 A node that gets a raised chain confirms itself, and `move` never looked at levels.
 
 ## Fix
-`move` refuses a node that has other cells and is confirmed below the cell's level.
+`move` refuses a node that has other cells and is confirmed below the cell's level. A second model then found the mirror image, so it also refuses a node that is confirmed above it.
 
 ## Test
-`a_raised_cell_does_not_move_to_a_node_of_an_open_upgrade`
+`no_cell_moves_between_a_confirmed_hall_and_an_open_upgrade`

@@ -464,6 +464,10 @@ impl Move<'_> {
             "the cell is at level {level}, so upgrade {new} and its hall first, and run `qgate upgrade \
              --confirm`"
         );
+        ensure!(
+            levels.confirmed <= level.max(qgate_chain::level::OLDEST),
+            "{new} would refuse the old program, so run `qgate upgrade --confirm` for this hall first"
+        );
         Ok(())
     }
 

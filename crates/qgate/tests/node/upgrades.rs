@@ -229,19 +229,23 @@ fn a_restore_on_the_earlier_program_is_not_accepted_by_the_new_one() {
 }
 
 #[test]
-fn a_raised_cell_does_not_move_to_a_node_of_an_open_upgrade() {
+fn no_cell_moves_between_a_confirmed_hall_and_an_open_upgrade() {
     let mut office = Office::plan("--halls 2 --cells 2 --controllers 1", |_| {});
     (0..6).for_each(|node| office.restart_and_wait(node, node < 3));
     office.qgate("status plant.toml");
     office.rig.cluster.wait_until_ready().unwrap();
     office.restart_and_wait(3, NEW);
     office.rig.plant.cells[0].nodes[2] = office.name(3);
+    office.rig.plant.cells[1].nodes[2] = office.name(0);
     office.rig.plant.cells[0].controllers[0].port += 1;
     office.save();
     office.qgate("init plant.toml").succeeds();
     office.apply("Change").succeeds();
-    let cell = &office.rig.plant.cells[0].name;
-    office.await_refusal(&format!("move plant.toml --cell {cell}"), "and its hall first");
+    for (cell, words) in
+        office.rig.plant.cells.iter().zip(["and its hall first", "for this hall first"])
+    {
+        office.await_refusal(&format!("move plant.toml --cell {}", cell.name), words);
+    }
     assert!(!office.rig.cluster.nodes[3].data.join("level").exists());
 }
 

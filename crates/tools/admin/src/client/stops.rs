@@ -50,17 +50,21 @@ impl Client {
             let mut views = others.map(|it| report_of(it)?.snapshot.cell(&cell.name));
             views.all(|view| view.is_some_and(|it| it.status.silent.iter().any(|it| it == node)))
         };
-        if plant.cells_of(node).all(does_without) {
-            return Ok(());
-        }
+        let is_away = plant.cells_of(node).all(does_without);
         let members = BTreeSet::from_iter(plant.cells_of(node).flat_map(|cell| &cell.nodes));
         let members = members.iter().filter_map(|&name| Some((name, report_of(name)?)));
         let started_ms = members.clone().map(|(name, it)| (name.clone(), it.snapshot.started_ms));
-        let request = StopRequest { node: node.into(), started_ms: started_ms.collect() };
+        let mut request = StopRequest { node: node.into(), started_ms: started_ms.collect() };
+        // A silent node may only be paused, so its stop is still to come unless it starts after this.
+        let now_ms = jiff::Timestamp::now().as_millisecond().cast_unsigned();
+        request.started_ms.entry(node.into()).or_insert(now_ms);
         // All commands ask in the same order, so one of them gets through.
         for (name, _) in members.filter(|(_, report)| report.reserves_stops) {
             let asked = self.dialer.post::<Option<String>>(name, "/api/node/stop", &request);
             let rival = self.runtime.block_on(asked);
+            if is_away {
+                continue;
+            }
             let rival =
                 rival.map_err(|it| (name.clone(), format!("{name} can't reserve it: {it}")))?;
             if let Some(rival) = rival {

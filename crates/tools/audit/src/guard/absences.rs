@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use qgate_chain::{Names, Record, WallTime};
 use qgate_config::Address;
 use qgate_config::revision::{Revision, RevisionId};
-use qgate_history::SEGMENT_RECORDS;
+use qgate_history::{BLOCK_RECORDS, SEGMENT_RECORDS};
 
 use crate::chain::Chain;
 use crate::error::Error;
@@ -42,8 +42,13 @@ impl Chain {
         let start = records.start.saturating_sub(1);
         let timeline = Timeline::of(self, start..u64::MAX);
         let (mut all, mut added) = self.absences_by(&timeline, fetch)?;
-        if !added.is_empty() && start > self.range().start {
-            (all, added) = self.absences_by(&Timeline::of(self, 0..u64::MAX), fetch)?;
+        if !added.is_empty() {
+            let whole = Timeline::of(self, 0..u64::MAX);
+            (all, added) = self.absences_by(&whole, fetch)?;
+            // No list shows which controller left with the first revision, so any later one may be it.
+            if let Some(first) = self.departure_at_first_revision(&whole)? {
+                all.extend(added.drain(..).map(|it| Absence { first, ..it }));
+            }
         }
         added.retain(|it| it.controller.as_ref().is_some_and(|it| known.contains(&&**it)));
         all.extend(added.into_iter().filter(|_| self.range().start > 0));
@@ -76,6 +81,21 @@ impl Chain {
             }
         }
         Ok(false)
+    }
+
+    /// The layout by which a name may have gone as the first revision came.
+    fn departure_at_first_revision(&self, timeline: &Timeline) -> Result<Option<u64>, Error> {
+        let mut revisions = timeline.iter().filter(|it| it.1.revision().is_some()).map(|it| it.0);
+        let Some(revised) = revisions.next() else { return Ok(None) };
+        let end = revisions.next().unwrap_or(u64::MAX).min(revised + BLOCK_RECORDS);
+        let start = revised.saturating_sub(BLOCK_RECORDS).max(self.range().start);
+        let mut first = None;
+        self.skim_events(start..end, |index, record| {
+            if let Record::Layout { deadline_us: 1.., names: Names::Changed, .. } = record {
+                first.get_or_insert(index);
+            }
+        })?;
+        Ok(first)
     }
 
     /// Those that begin in `timeline`, and the time before each other controller was added.
