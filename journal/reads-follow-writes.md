@@ -18,7 +18,7 @@ A device has `commanded_by`, and a screen that isn't listed writes and then poll
 The plant file has declared the watchdog, so there the polls follow for one to two seconds after each write.
 
 ## What it costs
-- With `max_connections`, a station that both writes and polls no longer has its polls moved, so another station's write can wait behind them. The deadline that `doctor --write` gives covers that.
+- With `max_connections`, a station that both writes and polls no longer has its polls moved, so another station's write can wait behind them. The deadline that `doctor --write` gives covers that. With the default one, writes are dropped ([bug 4384](bugs/4384-polls-of-a-writing-host-cost-its-writes.md)).
 - For a second or two a new leader keeps all polls with the writes, also under `max_connections`, since it doesn't yet know who has written.
 - A new leader doesn't know of a host whose connection for writing has closed.
 - Without `watchdog_ms`, a host that has written can feed a watchdog that goes by the address by its polls, as it always could by its writes.

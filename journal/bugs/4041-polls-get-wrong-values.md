@@ -19,4 +19,4 @@ A pipelined reply's bytes are searched once. The sensor loses two polls and a ti
 We first let a probe follow that silence. Each one stayed owed, the list of debts overflowed three times as often, and the board's test fell to 1,460 answers of 2,000.
 
 ## What is left
-A next reply that itself comes in pieces, with its first piece shorter than a header and ending just where the cut one should, can't be seen.
+A next reply that itself comes in pieces, with its first piece ending before its function code and ending just where the cut one should, can't be seen. The first search took ordinary values for a reply ([4380](4380-values-pass-for-a-cut-reply.md)).

@@ -12,7 +12,7 @@ A model that tested 0.7.0's connectors on real processes. The simulator's new mo
 | A commander lost its rights, left, and the drive ran on. | A writer that may not command was forgotten. | Only a change of `commanded_by` relieves it. |
 | The stop came up to 6 s after twice the watchdog's time. | With the commander gone, the lead moved to the screen's node, and the successor began the silence anew. | The lead makes no move by choice while a commander is missed. |
 
-Without `watchdog_ms`, the probe that follows a hang-up now waits for a station's request, unless that could cost a write at a device which isn't declared a drive.
+Without `watchdog_ms`, the probe that follows a hang-up now waits for a station's request, unless that could cost a write ([4382](4382-first-command-waits-for-a-probe.md)).
 `device/src/line/unasked.rs` states what a line may do of its own accord. We weighed sending no read at all unless a request waits. The first write after any fault would then wait for up to three probes, and expire at a slow device.
 
 ## Test

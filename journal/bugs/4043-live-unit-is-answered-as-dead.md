@@ -10,7 +10,7 @@ One screen kept asking a unit for registers that it ignores. Another screen got 
 Each exception 11 counted against the unit, and the next try went to whichever poll came first.
 
 ## Fix
-A failure counts against its poll. It counts against the unit only if the unit has answered that very poll, or has answered none, and then a single poll's failures shut out no other. The next try is kept for a poll that the unit has answered, or has never failed.
+A failure counts against its poll. It counts against the unit only if the unit has answered that very poll, or has answered none, and then a single poll's failures shut out no other. The next try was kept for a poll that the unit had answered, or had never failed, until [4381](4381-replaced-unit-stays-dead.md).
 
 | option | verdict |
 | --- | --- |

@@ -142,12 +142,12 @@ impl Channel {
 }
 
 /// Has the next connection answer a probe. After a hang-up that could feed a watchdog, so it waits for a
-/// station's request. If that could cost a write, it takes a drive that the plant file declares.
+/// station's request, unless that could cost a write.
 fn demand_probe(step: &mut Step<'_>) {
     let probe = &step.profile.probe;
     let may_wait = step.profile.hangs_up.is_some()
         && (!probe.is_demanded() || probe.is_put_off)
-        && (step.queue().ways.has_commanders || !is_hang_up_costly(step));
+        && !is_hang_up_costly(step);
     step.profile.probe.demand();
     step.profile.probe.is_put_off = may_wait;
 }

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use qgate_modbus::{Frame, HEADER_LEN};
+use qgate_modbus::function::EXCEPTION_BIT;
+use qgate_modbus::{Frame, HEADER_LEN, Length, reply_length_fits};
 use qgate_types::Instant;
 
 use super::DeviceConnection;
@@ -23,8 +24,8 @@ const PADDING_MAX: usize = 4;
 /// The ids that a reply on one connection may bear, besides those in flight.
 #[derive(Default)]
 pub(super) struct ById {
-    /// Those of the latest requests that were given up, with their times, newest first.
-    abandoned: VecDeque<(u16, Instant)>,
+    /// Those of the latest requests that were given up, with their times and PDUs, newest first.
+    abandoned: VecDeque<(u16, Instant, Box<[u8]>)>,
     /// Those of the requests that have had exception 5.
     acknowledged: Acknowledged<(u16, RequestId)>,
     /// The last that came since the last answer, and that we don't recall having sent.
@@ -35,7 +36,7 @@ pub(super) struct ById {
 impl ById {
     pub(super) fn abandon(&mut self, flight: &Flight) {
         self.abandoned.truncate(ABANDONED_MAX - 1);
-        self.abandoned.push_front((flight.transaction, flight.sent_at));
+        self.abandoned.push_front((flight.transaction, flight.sent_at, flight.job.pdu().into()));
     }
 
     pub(super) fn note_answer(&mut self, flight: &Flight, answer: &[u8]) {
@@ -86,19 +87,20 @@ impl DeviceConnection {
         Ok(parsed)
     }
 
-    /// Whether the reply to another request begins within the first `length` bytes, and not behind them.
+    /// Whether an awaited reply begins within the first `length` bytes, and not behind them.
+    ///
+    /// Any 32-bit number from 3 to 255 looks like the end of a header, and the register before it like
+    /// an id. So the reply must also fit its request, and only another frame may follow it.
     fn hides_another_reply(&self, input: &[u8], length: usize) -> bool {
-        let begins = |at: usize, id: u16| {
-            let header = input.get(at..).and_then(<[u8]>::first_chunk);
-            matches!(header, Some(&[high, low, 0, 0, 0, 3..=255]) if [high, low] == id.to_be_bytes())
-        };
-        let ids = self.flights.iter().map(|it| it.transaction);
-        let ids = ids.chain(self.by_id.abandoned.iter().map(|it| it.0));
-        // Few places have a header's three zeros and its length, so the ids are seldom looked at.
+        let in_flight = self.flights.iter().map(|it| (it.transaction, it.job.pdu()));
+        let awaited = in_flight.chain(self.by_id.abandoned.iter().map(|it| (it.0, &*it.2)));
+        let is_behind = |it| (length..input.len()).any(|at| begins_reply(&input[at..], it));
+        // Few places have a header's three zeros and its length, so the requests are seldom looked at.
         let headers = input.windows(6).take(length).enumerate().skip(HEADER_LEN);
-        headers.filter(|(_, it)| matches!(it, [_, _, 0, 0, 0, 3..=255])).any(|(at, _)| {
-            let is_hidden = |id| begins(at, id) && !(length..input.len()).any(|it| begins(it, id));
-            ids.clone().any(is_hidden)
+        headers.filter(|(_, it)| matches!(it, [_, _, 0, 0, 0, 3..=255])).any(|(at, header)| {
+            let end = at + header.len() + usize::from(header[5]);
+            (end >= length || codec::starts_frame(&input[end..]))
+                && awaited.clone().any(|it| begins_reply(&input[at..], it) && !is_behind(it))
         })
     }
 
@@ -128,9 +130,9 @@ impl DeviceConnection {
     fn take_late_reply(&mut self, step: &mut Step<'_>, reply: Frame<'_>) -> bool {
         let ById { abandoned, acknowledged, stray, has_answered_late } = &mut self.by_id;
         step.profile.is_steady = false;
-        match abandoned.iter().position(|&(id, _)| id == reply.transaction) {
+        match abandoned.iter().position(|it| it.0 == reply.transaction) {
             Some(newer) => {
-                let (_, sent_at) = abandoned.remove(newer).expect("it has just been found");
+                let (_, sent_at, _) = abandoned.remove(newer).expect("it has just been found");
                 // The newer ones may still lie in the device.
                 (self.silences, *has_answered_late) = (self.silences.min(newer as u32), true);
                 let took = step.now.since(sent_at);
@@ -161,4 +163,18 @@ impl DeviceConnection {
                 && codec::starts_reply_to(next.job.pdu(), &input[at..])
         })
     }
+}
+
+/// Whether `input` begins with a reply that fits `request`, as far as its function code at least.
+fn begins_reply(input: &[u8], (transaction, request): (u16, &[u8])) -> bool {
+    let Some((&[high, low, 0, 0, 0, stated @ 3..=255, _], pdu @ &[function, ..])) =
+        input.split_first_chunk::<HEADER_LEN>()
+    else {
+        return false;
+    };
+    let stated = usize::from(stated) - 1;
+    [high, low] == transaction.to_be_bytes()
+        && function & !EXCEPTION_BIT == request[0]
+        && (function != request[0] || reply_length_fits(request, stated) != Some(false))
+        && !matches!(Length::of_reply(pdu), Length::Known(it) if it != stated)
 }

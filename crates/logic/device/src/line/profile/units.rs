@@ -15,6 +15,7 @@ use crate::line::timing::TURNAROUND;
 const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
 const ANSWERED_MAX: usize = 4096;
+const TRIED_MAX: usize = 256;
 /// A poll that has failed is forgotten once no station has asked it for so long.
 const IGNORED_FOR: Duration = Duration::from_secs(900);
 /// The end of the connection can cost a write, or stop a drive. That counts like a wait of this length.
@@ -66,7 +67,11 @@ struct Failing {
     retry: Option<Retry>,
     /// The one poll that has failed, if nothing else speaks against the unit. Others still pass.
     only: Option<ReadPdu>,
-    /// A poll that it is more likely to answer has been skipped, and has until then to make the next try.
+    /// The polls that have had their try in this round.
+    tried: BTreeSet<ReadPdu>,
+    /// The last try went to a poll that it has never answered, so the next is for one that it has.
+    favours_answered: bool,
+    /// A poll whose turn it is has been skipped, and has until then to make the next try.
     reserved_until: Instant,
 }
 
@@ -119,27 +124,24 @@ impl Units {
     /// Whether `job` should be given back unsent, since its unit is dead.
     pub(crate) fn backs_off(&mut self, job: &Job, now: Instant) -> bool {
         let (unit, pdu) = (job.unit(), job.pdu());
-        let is_promising =
-            self.is_answered(unit, pdu).unwrap_or_else(|| !self.has_failed(unit, pdu));
+        let is_answered = self.is_answered(unit, pdu) == Some(true);
         let Some(failing) = self.failing.get_mut(&unit) else { return false };
         if job.is_write() {
             return now < failing.next_write_at;
         } else if failing.spares(pdu) {
             return false;
         }
-        if is_promising && now < failing.next_poll_at {
+        let has_turn =
+            if failing.favours_answered { is_answered } else { !failing.tried.contains(pdu) };
+        if has_turn && now < failing.next_poll_at {
             failing.reserved_until = failing.next_poll_at + pause(failing.cost, failing.back_offs);
         }
-        now < failing.next_poll_at || !is_promising && now < failing.reserved_until
+        now < failing.next_poll_at || !has_turn && now < failing.reserved_until
     }
 
     /// Whether `unit` has answered this poll, if it is known to have answered any.
     fn is_answered(&self, unit: u8, pdu: &[u8]) -> Option<bool> {
         self.answered.get(&unit).map(|it| it.contains(pdu))
-    }
-
-    fn has_failed(&self, unit: u8, pdu: &[u8]) -> bool {
-        self.ignored.iter().any(|it| it.unit == unit && it.pdu == pdu)
     }
 
     /// Whether the failure of this request would say nothing of its unit's polls.
@@ -298,10 +300,13 @@ impl Units {
         if is_own && !job.is_write() {
             return false;
         }
-        let only = (!job.is_write() && self.is_answered(unit, pdu).is_none()).then_some(pdu);
+        let is_answered = self.is_answered(unit, pdu);
+        let only = (!job.is_write() && is_answered.is_none()).then_some(pdu);
         let failing = self.count_failure(unit, only, now, waited);
         if job.is_write() {
             failing.next_write_at = failing.next_at;
+        } else if now >= failing.next_poll_at {
+            failing.note_try(pdu, is_answered);
         }
         if !is_own {
             failing.put_polls_off(now);
@@ -332,6 +337,16 @@ impl Units {
 impl Failing {
     fn spares(&self, poll: &[u8]) -> bool {
         self.only.as_ref().is_some_and(|it| it[..] != *poll)
+    }
+
+    /// The tries go round the polls, since the unit may be back with other registers. A poll gets a second
+    /// only if no other wanted a first, and that begins the next round.
+    fn note_try(&mut self, poll: &[u8], is_answered: Option<bool>) {
+        if !self.favours_answered && self.tried.contains(poll) || self.tried.len() == TRIED_MAX {
+            self.tried.clear();
+        }
+        self.tried.insert(poll.into());
+        self.favours_answered = !self.favours_answered && is_answered == Some(false);
     }
 
     fn put_polls_off(&mut self, now: Instant) {

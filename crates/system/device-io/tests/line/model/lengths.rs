@@ -1,6 +1,6 @@
 //! Replies whose header, byte count or function code is wrong reach the station whole.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use qgate_config::MatchReplies;
@@ -253,5 +253,36 @@ fn a_reply_that_is_broken_off_is_never_filled_with_the_next() {
         for fate in polls.map(|it| rig.fate(&it)) {
             assert!(matches!(fate, Fate::Answered | Fate::Silence), "{missing}: {fate:?}");
         }
+    }
+}
+
+/// Bug 4380. The register before each 32-bit number holds the id of the poll itself, or of a lost one.
+#[test]
+fn ordinary_values_never_pass_for_a_hidden_reply() {
+    for (max_in_flight, bears_own_id) in [(1, false), (1, true), (4, false), (4, true)] {
+        let lost = Cell::new(0);
+        let device = Device::on_request(async move |peer, request| {
+            if request.unit == 2 {
+                return lost.set(request.transaction);
+            }
+            let id = if bears_own_id { request.transaction } else { lost.get() };
+            let mut pdu = answer_to(&request.pdu);
+            for place in pdu[2..].chunks_exact_mut(6) {
+                place[..2].copy_from_slice(&id.to_be_bytes());
+                place[2..].copy_from_slice(&u32::from(request.pdu[4] / 3).to_be_bytes());
+            }
+            peer.answer_with(&request, &pdu);
+        });
+        let mut rig = Rig::new(device.address, |it| it.max_in_flight = max_in_flight);
+        assert_eq!([rig.write(1), rig.read(2)], [Fate::Answered, Fate::Silence]);
+        for number in 3..=40 {
+            for poll in [(); 3].map(|()| rig.queue_poll(1, 3 * number)) {
+                assert!(
+                    matches!(rig.fate(&poll), Fate::AnsweredWith(it) if it[0] == 3),
+                    "{number}"
+                );
+            }
+        }
+        assert!(device.log.all().iter().all(|it| it.connection == 0), "a drive would stop");
     }
 }

@@ -229,6 +229,44 @@ fn a_unit_that_stops_answering_its_usual_polls_is_skipped_until_it_is_back() {
     assert!((0..40).any(|_| round() == [false, true, true, true]));
 }
 
+/// Bug 4381. The unit had blocks 1 and 2, is away for some rounds, and then has only one block.
+#[test]
+fn a_unit_that_is_back_with_other_registers_is_served_though_its_old_polls_go_on() {
+    for (away, sound, asked_from) in [(0, 3, 20), (100, 3, 20), (100, 3, 0), (100, 2, 0)] {
+        let blocks = Rc::new(Cell::new([1, 2]));
+        let has = blocks.clone();
+        let device = gateway(move |unit, pdu| unit == 1 && !has.get().contains(&pdu[1]));
+        let mut rig = Rig::new(device.address, |it| it.gateway = true);
+        for round in 0..300 {
+            if round >= 5 {
+                blocks.set([if round < 5 + away { 99 } else { sound }; 2]);
+            }
+            rig.run_for(300 * MS);
+            for block in (1..=sound).filter(|&it| it < sound || round >= asked_from) {
+                assert_eq!(ask(&mut rig, 2, 1), Fate::Answered);
+                let is_answered = ask(&mut rig, 1, block) == Fate::Answered;
+                assert!(is_answered || block != sound || round < 250, "{away}, {sound}, {round}");
+            }
+        }
+    }
+}
+
+/// Bug 4381.
+#[test]
+fn reads_of_ever_new_registers_take_only_every_second_try_of_a_unit() {
+    let is_dead = Rc::new(Cell::new(false));
+    let dead = is_dead.clone();
+    let device = gateway(move |unit, pdu| unit == 1 && (dead.get() || pdu[1] > 1));
+    let mut rig = Rig::new(device.address, |it| it.gateway = true);
+    for round in 0..250 {
+        is_dead.set((5..100).contains(&round));
+        rig.run_for(300 * MS);
+        assert_eq!(ask(&mut rig, 2, 1), Fate::Answered);
+        ask(&mut rig, 1, 2 + round);
+        assert!(ask(&mut rig, 1, 1) == Fate::Answered || round < 170, "round {round}");
+    }
+}
+
 /// Bug 4261.
 #[test]
 fn one_lost_frame_shuts_no_live_unit_out_though_it_has_cost_a_write() {

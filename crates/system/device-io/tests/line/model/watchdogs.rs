@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use qgate_config::{Controller, MatchReplies, Protocol};
+use qgate_config::{Commanders, Controller, MatchReplies, Protocol, Station};
 use qgate_device::{Demand, SHOWN_FOR};
 
 use super::clock::{now, sleep, until};
@@ -181,6 +181,38 @@ fn no_probe_follows_a_hang_up_until_a_station_asks() {
     assert_eq!(device.log.all().len(), heard, "it has fed the watchdog");
     let write = rig.queue_write(1, 45 * MS);
     assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+/// It takes longer over a probe than a write can wait, and its commander has just left.
+fn slow_drive_after_a_hang_up() -> (Device, Rig) {
+    let device = Device::on_request(async |peer, request| {
+        sleep(60 * MS).await;
+        peer.answer(&request);
+    });
+    let mut rig = Rig::new(device.address, |it| it.max_connections = Some(2));
+    let mut config = rig.device.config.clone();
+    config.commanders =
+        Some(Commanders { stations: vec![Station::default()], watchdog: Duration::ZERO });
+    rig.device.configure(config, 0, 0);
+    assert_eq!(rig.write(1), Fate::Answered);
+    hang_up(&mut rig, AMPLE);
+    (device, rig)
+}
+
+/// Bug 4382.
+#[test]
+fn a_slow_drive_s_next_command_waits_for_no_probe() {
+    let (_device, mut rig) = slow_drive_after_a_hang_up();
+    let write = rig.queue_write(1, 45 * MS);
+    assert_eq!(rig.fate(&write), Fate::Answered);
+}
+
+#[test]
+// Open bug 4383.
+#[should_panic(expected = "a probe has fed the watchdog")]
+fn nor_does_it_hear_one_before_that() {
+    let (device, _rig) = slow_drive_after_a_hang_up();
+    assert!(device.log.all().iter().all(|it| it.connection == 0), "a probe has fed the watchdog");
 }
 
 #[test]
