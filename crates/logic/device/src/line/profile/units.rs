@@ -16,6 +16,8 @@ const ESCORT: Duration = Duration::from_secs(1);
 const IGNORED_MAX: usize = 32;
 const ANSWERED_MAX: usize = 4096;
 const TRIED_MAX: usize = 256;
+/// So many polls that begin to fail, with no answer of their unit between, speak against more to come.
+const NEW_FAILURES_MAX: usize = 3;
 /// A poll that has failed is forgotten once no station has asked it for so long.
 const IGNORED_FOR: Duration = Duration::from_secs(900);
 /// The end of the connection can cost a write, or stop a drive. That counts like a wait of this length.
@@ -27,7 +29,8 @@ const ENDING_COST: Duration = Duration::from_secs(8);
 /// the gateway itself is well. So a controller with a single unit is never backed off from.
 ///
 /// A live unit may say nothing to a read of registers that it lacks. So once it has answered a poll, only
-/// a poll that it has answered can count against it. Any other failure is that poll's own.
+/// a poll that it has answered can count against it. Any other failure is that poll's own, and a series of
+/// new ones shuts out only the polls that it has never answered.
 #[derive(Default)]
 pub(crate) struct Units {
     failing: BTreeMap<u8, Failing>,
@@ -67,6 +70,8 @@ struct Failing {
     retry: Option<Retry>,
     /// The one poll that has failed, if nothing else speaks against the unit. Others still pass.
     only: Option<ReadPdu>,
+    /// The back-off applies to the polls that it has answered, too.
+    skips_answered: bool,
     /// The polls that have had their try in this round.
     tried: BTreeSet<ReadPdu>,
     /// The last try went to a poll that it has never answered, so the next is for one that it has.
@@ -88,6 +93,8 @@ struct Ignored {
     unit: u8,
     pdu: Vec<u8>,
     has_unit_answered: bool,
+    /// Its first failure came after its unit's last answer.
+    is_new: bool,
     answers_at_failure: u64,
     has_ended_connection: bool,
     back_offs: u32,
@@ -128,7 +135,7 @@ impl Units {
         let Some(failing) = self.failing.get_mut(&unit) else { return false };
         if job.is_write() {
             return now < failing.next_write_at;
-        } else if failing.spares(pdu) {
+        } else if failing.spares(pdu, is_answered) {
             return false;
         }
         let has_turn =
@@ -146,14 +153,15 @@ impl Units {
 
     /// Whether the failure of this request would say nothing of its unit's polls.
     fn is_own_failure(&self, unit: u8, pdu: &[u8]) -> bool {
-        self.is_answered(unit, pdu) == Some(false)
-            && self.failing.get(&unit).is_none_or(|it| it.next_poll_at == Instant::default())
+        let is_dead = |it: &Failing| it.skips_answered && it.next_poll_at > Instant::default();
+        self.is_answered(unit, pdu) == Some(false) && !self.failing.get(&unit).is_some_and(is_dead)
     }
 
     /// Says whether a poll of a unit that is due for another try should leave that to the line.
     pub(crate) fn defer_try(&mut self, unit: u8, pdu: &[u8], now: Instant) -> bool {
+        let is_answered = self.is_answered(unit, pdu) == Some(true);
         let is_due = |it: &&mut Failing| {
-            it.next_poll_at > Instant::default() && it.has_writers && !it.spares(pdu)
+            it.next_poll_at > Instant::default() && it.has_writers && !it.spares(pdu, is_answered)
         };
         let failing = self.failing.get_mut(&unit).filter(is_due);
         let (Some(failing), Ok(pdu)) = (failing, pdu.try_into()) else { return false };
@@ -204,6 +212,7 @@ impl Units {
                 unit,
                 pdu,
                 has_unit_answered: false,
+                is_new: true,
                 answers_at_failure: self.answers,
                 has_ended_connection: false,
                 back_offs: 0,
@@ -261,7 +270,7 @@ impl Units {
     pub(crate) fn clear(&mut self, unit: u8, request: &[u8]) {
         self.ignored.retain(|it| it.unit != unit || it.pdu != request);
         for it in self.ignored.iter_mut().filter(|it| it.unit == unit) {
-            it.has_unit_answered = true;
+            (it.has_unit_answered, it.is_new) = (true, false);
             self.answered.entry(unit).and_modify(|answered| _ = answered.remove(&it.pdu[..]));
         }
         self.witness = None;
@@ -279,7 +288,7 @@ impl Units {
     ) {
         self.answers +=
             u64::from(std::mem::replace(&mut self.expired_writes, expired_writes) < expired_writes);
-        self.count_failure(unit, None, now, waited).put_polls_off(now);
+        self.count_failure(unit, None, now, waited).put_polls_off(now, true);
     }
 
     /// Has the next failure of `unit` count, although no other unit has answered since its last. One
@@ -297,7 +306,8 @@ impl Units {
     pub(crate) fn note_failure(&mut self, job: &Job, now: Instant, waited: Duration) -> bool {
         let (unit, pdu) = (job.unit(), job.pdu());
         let is_own = self.is_own_failure(unit, pdu);
-        if is_own && !job.is_write() {
+        let new_failures = self.ignored.iter().filter(|it| it.unit == unit && it.is_new).count();
+        if is_own && !job.is_write() && new_failures < NEW_FAILURES_MAX {
             return false;
         }
         let is_answered = self.is_answered(unit, pdu);
@@ -308,8 +318,8 @@ impl Units {
         } else if now >= failing.next_poll_at {
             failing.note_try(pdu, is_answered);
         }
-        if !is_own {
-            failing.put_polls_off(now);
+        if !(is_own && job.is_write()) {
+            failing.put_polls_off(now, !is_own);
         }
         now < failing.next_at
     }
@@ -335,8 +345,8 @@ impl Units {
 }
 
 impl Failing {
-    fn spares(&self, poll: &[u8]) -> bool {
-        self.only.as_ref().is_some_and(|it| it[..] != *poll)
+    fn spares(&self, poll: &[u8], is_answered: bool) -> bool {
+        is_answered && !self.skips_answered || self.only.as_ref().is_some_and(|it| it[..] != *poll)
     }
 
     /// The tries go round the polls, since the unit may be back with other registers. A poll gets a second
@@ -349,7 +359,8 @@ impl Failing {
         self.favours_answered = !self.favours_answered && is_answered == Some(false);
     }
 
-    fn put_polls_off(&mut self, now: Instant) {
+    fn put_polls_off(&mut self, now: Instant, answered_too: bool) {
+        self.skips_answered |= answered_too;
         (self.next_poll_at, self.reserved_until) = (self.next_at, now);
     }
 }

@@ -267,6 +267,22 @@ fn reads_of_ever_new_registers_take_only_every_second_try_of_a_unit() {
     }
 }
 
+/// Bug 4385.
+#[test]
+fn reads_of_ever_new_registers_that_fail_are_skipped_and_shut_out_no_usual_poll() {
+    let device = gateway(|unit, pdu| unit == 1 && pdu[1] > 1);
+    let mut rig = Rig::new(device.address, |it| it.gateway = true);
+    assert_eq!([ask(&mut rig, 2, 1), ask(&mut rig, 1, 1)], [Fate::Answered, Fate::Answered]);
+    for block in 2..100 {
+        ask(&mut rig, 1, block);
+        assert_eq!(rig.write(2), Fate::Answered);
+        rig.run_for(100 * MS);
+    }
+    let tries = device.log.all().iter().filter(|it| it.unit == 1 && it.pdu[1] > 1).count();
+    assert!(tries < 10, "the line was held {tries} times");
+    assert_eq!(ask(&mut rig, 1, 1), Fate::Answered);
+}
+
 /// Bug 4261.
 #[test]
 fn one_lost_frame_shuts_no_live_unit_out_though_it_has_cost_a_write() {
