@@ -74,6 +74,11 @@ impl ReadEvidence {
         self.unsent_due.take_if(|_| all);
     }
 
+    /// When the first of the replies that are leaving may be given up, if the station is still in step.
+    pub(crate) fn leaving_due(&self) -> Option<Instant> {
+        self.unsent_due.filter(|_| !self.may_be_behind)
+    }
+
     /// Notes that it has come from another node at that time, with so many bytes `unacknowledged`.
     pub(crate) fn handle_restored(&mut self, at: Instant, unacknowledged: u64) {
         self.unconfirmed = (unacknowledged > 0).then_some((unacknowledged, at));

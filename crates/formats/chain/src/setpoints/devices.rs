@@ -70,7 +70,7 @@ impl Setpoints {
         // An address that no other name has had may be a new one of the same device.
         if former == name || is_new {
             self.marks.copy(former, key);
-            proofs.trimmed.copy(former, key);
+            proofs.trimmed.hosts().for_each(|it| it.copy(former, key));
             let its = self.open.iter_mut().filter(|it| it.place.controller == former);
             its.for_each(|it| it.place.controller = key);
         }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::marks::{Change, Effect, Marks};
 use super::starts::{Recipe, Start, Starts, Word};
+use super::trimmed::Trimmed;
 use super::writers::{Connection, State, Writer, host_digest};
 use super::{SetpointNews, Setpoints};
 
@@ -22,8 +23,7 @@ pub(crate) struct Proofs {
     /// The digest of each followed name, with that of its device.
     pub(super) devices: Vec<(u64, u64)>,
     pub(super) starts: Starts,
-    /// The writes that another host has overwritten, while their own still has a setpoint in place.
-    pub(super) trimmed: Marks,
+    pub(super) trimmed: Trimmed,
     /// The denied setpoints of hosts that have had no part in a recipe so far.
     denied: Vec<Change>,
     pub(super) unseen: Vec<Unseen>,
@@ -184,10 +184,14 @@ impl Setpoints {
         }
     }
 
-    /// Whether a writer's host has a setpoint in place, or has sent a start. Only then does a write
-    /// that it is denied count as lost, or any stranger could hold up the lots.
-    pub(super) fn takes_part(&self, marks: &Marks, change: &Change) -> bool {
-        let (controller, host) = (change.place.controller, change.writer.host());
+    /// Whether a host has a setpoint in place, or has sent a start. Only then does a write that it
+    /// is denied count as lost, or any stranger could hold up the lots.
+    pub fn has_part(&self, name: &str, host: IpAddr) -> bool {
+        self.takes_part(&self.marks, self.key(name), host_digest(host))
+    }
+
+    /// The same by these `marks`.
+    pub(super) fn takes_part(&self, marks: &Marks, controller: u64, host: u64) -> bool {
         let mut starts = self.proofs.iter().flat_map(|it| it.starts.of(controller));
         marks.of(controller).any(|(place, it)| it.writer.host() == host && self.follows(&place))
             || starts.any(|it| it.sender.is_some_and(|it| it.1.host() == host))
@@ -203,7 +207,8 @@ impl Setpoints {
             return;
         };
         denied.retain(|it| {
-            let counts = it.place.controller == controller && self.takes_part(&self.marks, it);
+            let counts = it.place.controller == controller
+                && self.takes_part(&self.marks, controller, it.writer.host());
             counts.then(|| self.marks.apply(it, Effect::Failed, true));
             !counts
         });

@@ -8,6 +8,7 @@ use super::Setpoints;
 use super::marks::{Mark, Marks, Place};
 use super::proofs::Unseen;
 use super::starts::{Recipe, Word};
+use super::trimmed::Trimmed;
 use super::writers::{Connection, State, Way, Writer, host_digest};
 use crate::outcome::Outcome;
 use crate::write::Write;
@@ -18,7 +19,7 @@ pub struct Survey<'a> {
     setpoints: &'a Setpoints,
     controller: u64,
     marks: Marks,
-    trimmed: Marks,
+    trimmed: Trimmed,
 }
 
 /// A start, as far as its proofs depend on it.
@@ -98,9 +99,14 @@ impl Setpoints {
         let refused_at = self.entry(controller).map_or(0, |it| it.refused_at);
         for change in self.open.iter().filter(|it| it.place.controller == controller) {
             let effect = outcome_of(change.index).and_then(|it| self.effect(&marks, change, &it));
-            let trims = trimmed.as_mut().map(|it| (it, refused_at));
-            if let Some(effect) = effect {
-                marks.record(change, effect, self.follows(&change.place), trims);
+            let (Some(effect), is_followed) = (effect, self.follows(&change.place)) else {
+                continue;
+            };
+            match trimmed.as_mut().filter(|_| is_followed) {
+                Some(it) => {
+                    it.record(&mut marks, (change, effect), refused_at, |it| self.follows(it))
+                }
+                None => marks.apply(change, effect, is_followed),
             }
         }
         Survey { setpoints: self, controller, marks, trimmed: trimmed.unwrap_or_default() }

@@ -1,7 +1,10 @@
 //! The writes that have reached this node, and that it will never take.
 
+use std::net::IpAddr;
+
 use qgate_chain::WallTime;
 use qgate_consensus::{Journal, Now};
+use qgate_types::Pdu;
 
 use super::Engine;
 use crate::config::ControllerId;
@@ -13,7 +16,7 @@ pub struct UnreadWrites {
     /// Each one's time and unit, and where its PDU ends in `pdus`.
     allowed: Vec<(WallTime, u8, usize)>,
     pdus: Vec<u8>,
-    forbidden: Vec<WallTime>,
+    forbidden: Vec<(WallTime, IpAddr, u8, Pdu)>,
 }
 
 impl UnreadWrites {
@@ -23,9 +26,9 @@ impl UnreadWrites {
         self.allowed.push((time, unit, self.pdus.len()));
     }
 
-    /// The same for one that the station rules forbid.
-    pub fn add_forbidden(&mut self, time: WallTime) {
-        self.forbidden.push(time);
+    /// The same for one that the station rules forbid its `host`.
+    pub fn add_forbidden(&mut self, time: WallTime, host: IpAddr, unit: u8, pdu: &[u8]) {
+        self.forbidden.push((time, host, unit, Pdu::from_slice(pdu)));
     }
 }
 
@@ -43,7 +46,12 @@ impl<J: Journal> Engine<J> {
         self.traffic(now, controller.cell.number, |it, _| {
             let ingress = &mut it.gate.ingress;
             writes.allowed.iter().for_each(|&(time, ..)| ingress.count_refused(time, 1, 0));
-            writes.forbidden.iter().for_each(|&time| ingress.count_forbidden(time));
+            let config = &it.gate.egress.controllers[controller.slot].config;
+            let to = (it.consensus.log(), controller.slot, config);
+            for &(time, host, unit, ref pdu) in &writes.forbidden {
+                ingress.count_forbidden(time);
+                ingress.handle_unread_forbidden(now.instant, to, (host, unit, pdu));
+            }
         });
     }
 

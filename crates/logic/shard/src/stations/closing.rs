@@ -183,7 +183,9 @@ impl<N: Network> Stations<N> {
             numbers.extend(is_traced.then_some(it.number));
             match port.judge(now.instant, station, identity, attempt(it)) {
                 Ok(RequestKind::Write { .. }) => writes.add(it.time, it.unit, it.pdu),
-                Ok(RequestKind::DeniedWrite(_)) => writes.add_forbidden(it.time),
+                Ok(RequestKind::DeniedWrite(_)) => {
+                    writes.add_forbidden(it.time, station.ip(), it.unit, it.pdu)
+                }
                 Ok(RequestKind::Poll) | Err(_) => {}
             }
         };
