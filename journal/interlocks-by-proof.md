@@ -34,6 +34,8 @@ With panels, 5 of 400 healthy seeds refused a start, as one of the prototype's 6
 
 Seed 2208 of `--interlocks` mixed a lot after a reset that had destroyed a pipeline behind the connection's first request. That looks just like a station that ends each request's connection with a reset, which 0.7.0 serves, so it stays within the third proof. We widened the checker's excuse to that, and the promise says so.
 
+A review then found four gaps in trims and denials, which are bugs [4371](bugs/4371-second-trim-hides-a-lost-setpoint.md), [4372](bugs/4372-counted-denial-passes-the-interlock.md), [4373](bugs/4373-old-trim-refuses-a-whole-download.md) and [4375](bugs/4375-repair-hides-the-next-loss.md).
+
 ## Until the raise
 Level 7 has no words for proofs, and a leader of 0.7.0 judges by its own rule.
 

@@ -50,16 +50,20 @@ impl Trimmed {
             if refused_at < old.index {
                 continue;
             }
-            // Anybody may write again what a refusal has named. The next write that its host can
-            // lose there is one on the connection that it has now.
+            // Anybody may write again what a refusal has named. If its host has gone on by another
+            // connection, that one may lose the next write there.
             for (&host, its) in &mut self.0 {
                 its.update(place, |kept| {
                     let mut kept = kept?;
                     if !has_proof(&kept.writer) {
                         let all = marks.of(controller).filter(|it| follows(&it.0)).map(|it| it.1);
-                        let all =
-                            all.filter(|it| it.writer.host() == host && has_proof(&it.writer));
-                        kept.writer = all.max_by_key(|it| it.index)?.writer;
+                        let later = all.filter(|it| {
+                            it.writer.host() == host
+                                && (kept.index + 1..change.index).contains(&it.index)
+                                && !kept.writer.shares_connection(&it.writer)
+                        });
+                        let newest = later.max_by_key(|it| it.index)?;
+                        (kept.index, kept.writer) = (newest.index, newest.writer);
                     }
                     Some(kept)
                 });
