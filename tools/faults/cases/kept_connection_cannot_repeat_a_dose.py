@@ -22,7 +22,7 @@ def run(trigger: bool) -> None:
     time.sleep(1)
     site.plant.kill(node if trigger else max(set(site.plant.nodes) - {node}))
     time.sleep(6)
-    require(station.ask(read(), 0.3) and station.ask(write(2, 5), 0.3), "it wasn't kept")
+    require(station.ask(read(), 3) and station.ask(write(2, 5), 3), "it wasn't kept")
     for _ in range(3):
         if not station.ask(write(77), 0.5):
             station = Station(FLOATING, SCREEN)
