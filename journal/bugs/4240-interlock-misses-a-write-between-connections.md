@@ -21,3 +21,5 @@ To refuse the first, an interlock would have to need every address of its range,
 
 ## Test
 `interlock_misses_a_very_first_write` is expected to fail. The simulator's checkers excuse the first two histories, and nothing more of a cell at level 8.
+
+A later review showed the same for the first write after an interlock is added, if a reset on the way takes it. That is the case `reset_passes_a_new_interlock`. Refusing every new interlock's first start would close it, at the cost of one download, and wasn't tried.

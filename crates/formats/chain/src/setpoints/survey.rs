@@ -1,5 +1,7 @@
 //! Which of a controller's setpoints a start can't rely on.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use qgate_modbus::Span;
@@ -20,6 +22,8 @@ pub struct Survey<'a> {
     controller: u64,
     marks: Marks,
     trimmed: Trimmed,
+    /// What [`Self::is_last_writer`] has found so far, since that takes a pass over all the marks.
+    last_writers: RefCell<BTreeMap<(u64, u8), bool>>,
 }
 
 /// A start, as far as its proofs depend on it.
@@ -109,7 +113,8 @@ impl Setpoints {
                 None => marks.apply(change, effect, is_followed),
             }
         }
-        Survey { setpoints: self, controller, marks, trimmed: trimmed.unwrap_or_default() }
+        let (trimmed, last_writers) = (trimmed.unwrap_or_default(), RefCell::default());
+        Survey { setpoints: self, controller, marks, trimmed, last_writers }
     }
 
     /// The index of the last record which says that a start was refused there, and those refusals.
@@ -156,11 +161,32 @@ impl Survey<'_> {
         }))
     }
 
-    /// Whether a later write to an address of `missing` went to `unit`, and was confirmed.
+    /// Whether a later write to an address of `missing` went to `unit`, and was confirmed. Another host's
+    /// is a trim, and makes up for no write that may have been lost after it.
     pub fn is_overwritten(&self, missing: &Missing, address: u16, unit: u8) -> bool {
         let span = Span::new(missing.span.table, address, 1);
         let mut marks = self.marks.within(&Place { controller: self.controller, unit, span });
-        marks.any(|(_, it)| it.index > missing.index && it.is_whole())
+        let refused_at = self.setpoints.entry(self.controller).map_or(0, |it| it.refused_at);
+        let is_trim = |it: &Mark| {
+            missing.doubt != Doubt::Unconfirmed
+                && !(missing.index..it.index).contains(&refused_at)
+                && (missing.host.map(host_digest))
+                    .is_some_and(|host| host != it.writer.host() && self.is_last_writer(host, unit))
+        };
+        marks.any(|(_, it)| it.index > missing.index && it.is_whole() && !is_trim(it))
+    }
+
+    /// Whether a `host` has a setpoint in place that no write to `unit` has replaced.
+    fn is_last_writer(&self, host: u64, unit: u8) -> bool {
+        *self.last_writers.borrow_mut().entry((host, unit)).or_insert_with(|| {
+            let its = self.marks.of(self.controller).filter(|it| it.1.writer.host() == host);
+            its.filter(|it| self.setpoints.follows(&it.0)).any(|(place, mark)| {
+                let later = self.marks.within(&Place { unit, ..place });
+                let len = |it: Place| usize::from(it.span.last - it.span.start) + 1;
+                later.filter(|it| it.1.index > mark.index).map(|it| len(it.0)).sum::<usize>()
+                    < len(place)
+            })
+        })
     }
 
     fn host_of(&self, writer: &Writer) -> Option<IpAddr> {

@@ -106,6 +106,11 @@ impl Writer {
         matches!(self.way, Way::Named { state: State::Open, .. })
     }
 
+    /// Whether it has a connection that its station hasn't closed in order.
+    pub(super) fn is_unclosed(&self) -> bool {
+        matches!(self.way, Way::Named { state: State::Open | State::Lost, .. })
+    }
+
     /// The last start that it can serve without a word of its connection.
     pub(super) fn until(&self) -> u64 {
         match self.way {
