@@ -35,7 +35,7 @@ So a short segment shows that the buffer was empty as it left, and a quiet round
 | Only quiet rounds | A pipeline at 5,000 requests a second, or any that is far away, never has one. |
 | Those pipelines logged as `undated` | The old writes would still run, and healthy pipelines would lose their `run_once` receipts. |
 | The mean size of the segments | A thousand small ones hide the start of a backlog, and a duplicate passes for a short one. |
-| The kernel's `tcpi_rcv_mss` alone as the full size | It is the largest segment seen, so equal batches of 600 bytes would pass for a backlog. It is now kept within a quarter of the agreed size. |
+| The kernel's `tcpi_rcv_mss` alone as the full size | It is the largest segment seen, so equal batches of 600 bytes would pass for a backlog. We kept it within a quarter of the agreed size, which [was wrong too](bugs/4390-equal-batches-pass-for-a-backlog.md). It now counts only while reads end inside frames. |
 
 Only the rule that we chose was built.
 

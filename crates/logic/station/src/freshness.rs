@@ -119,6 +119,9 @@ impl Freshness {
     /// Sends a probe out of turn, whose answer acknowledges as much as the station has of the
     /// bytes that were `sent`.
     pub(crate) fn nudge(&mut self, socket: &mut impl Socket, sent: u64) -> io::Result<()> {
+        if !self.age.has_room_for_extra_probe() {
+            return Ok(());
+        }
         let (_, probe) = socket.locate()?;
         self.age.handle_extra_probe(socket.instant(), sent);
         socket.probe(probe, self.age.take_acknowledgement())
@@ -144,7 +147,7 @@ impl Freshness {
             heard_at: now - state.since_acknowledged,
             hides_backlog: state.is_small_stack,
             received: state.bytes_received as u32,
-            segment_size: state.segment_size,
+            segment_size: window.full_segment(state.segment_size, state.seen_segment_size),
             window,
         };
         let clear_at = self.age.clear_at();

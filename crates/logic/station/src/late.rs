@@ -3,8 +3,8 @@
 //! Such a reply leaves within four fifths of its station's timeout or never, whoever took the time. The
 //! rest is for the way there and back. That holds for refusals as much as for answers.
 //!
-//! TCP would repeat a lost reply for as long as it takes. So one that is still unacknowledged by then is
-//! asked after, and its connection is reset unless the station has it.
+//! TCP would repeat a lost reply for as long as it takes. So one that stays unacknowledged is asked
+//! after, and unless the station has it, its connection is reset before a repeat could come too late.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub struct LateAt {
 /// The replies without ids that have left, and that aren't known to have arrived.
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct UnconfirmedReplies {
-    /// The oldest and the newest, each with its end among the connection's bytes and when it is late.
+    /// The oldest and the newest, each with its end among the connection's bytes and when to ask after it.
     replies: Option<[(u64, Instant); 2]>,
     /// The station has been asked after the oldest, and must have acknowledged it by then.
     asked_until: Option<Instant>,
@@ -40,8 +40,8 @@ pub(crate) enum Remedy {
 }
 
 impl UnconfirmedReplies {
-    pub(crate) fn handle_reply(&mut self, end: u64, late_at: Instant) {
-        self.replies = Some([self.replies.map_or((end, late_at), |it| it[0]), (end, late_at)]);
+    pub(crate) fn handle_reply(&mut self, end: u64, asks_at: Instant) {
+        self.replies = Some([self.replies.map_or((end, asks_at), |it| it[0]), (end, asks_at)]);
     }
 
     /// When to [look](Self::look) next.

@@ -90,8 +90,10 @@ pub struct TcpState {
     pub has_received: bool,
     /// How many bytes have.
     pub bytes_received: u64,
-    /// How many fill one of the station's segments, or zero.
+    /// How many fill one of the node's own segments, or zero.
     pub segment_size: u32,
+    /// How many the station's larger segments have held of late.
+    pub seen_segment_size: u32,
     /// How many segments have come ahead of an earlier one.
     pub reordered: u32,
     /// Whether a segment that was sent awaits its acknowledgement.

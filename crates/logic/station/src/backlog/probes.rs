@@ -38,6 +38,11 @@ impl Probes {
         self.owed.len() == OWED_MAX
     }
 
+    /// Whether extra probes could come to crowd out an owed one, whose answer would then pass for a newer one's.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.owed.len() >= OWED_MAX / 2
+    }
+
     /// Owes an answer to one more segment, which may have left out of turn.
     pub(crate) fn expect(&mut self, segment: Mark) {
         if self.is_full() {

@@ -20,6 +20,16 @@ pub struct Window {
     pub unread_since: Option<Instant>,
     /// It may have been closed until then.
     pub closed_until: Instant,
+    /// One of the last few reads has ended inside a frame.
+    pub cuts_frames: bool,
+}
+
+impl Window {
+    /// How many bytes fill a segment. The size that was `agreed` for the node's segments may not hold for the
+    /// station's, and the size that was `seen` may be that of a program's equal batches. But those cut no frames.
+    pub(crate) fn full_segment(self, agreed: u32, seen: u32) -> u32 {
+        if self.cuts_frames { seen.max(agreed * 3 / 4) } else { agreed }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

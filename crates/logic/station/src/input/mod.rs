@@ -61,6 +61,8 @@ pub(crate) struct Input {
     /// The start of a frame, and when it was read.
     partial: Vec<u8>,
     partial_since: Instant,
+    /// A bit for each of the last three reads, which is set if that ended inside a frame.
+    cuts: u8,
     /// Set while `partial` may hold a whole frame, which mustn't be dated by a later read.
     kept: Option<Box<Piece>>,
     padding: Padding,
@@ -135,6 +137,7 @@ impl Input {
             withheld: Vec::new(),
             partial: Vec::new(),
             partial_since: Instant::NEVER,
+            cuts: 0,
             kept: None,
             padding: Padding::default(),
             passage: None,
@@ -198,7 +201,7 @@ impl Input {
     /// Whether its station has had room to send.
     pub(crate) fn window(&self) -> Window {
         let unread_since = self.is_readable().then_some(self.empty_at.instant);
-        Window { unread_since, closed_until: self.closed_until }
+        Window { unread_since, closed_until: self.closed_until, cuts_frames: self.cuts != 0 }
     }
 
     /// Whether bytes have left the socket that have not been handed on.
@@ -431,6 +434,7 @@ impl Input {
         settings: &Settings,
     ) -> Instant {
         let Received { last_byte, time: Now { instant: came_at, .. }, .. } = piece.received;
+        self.cuts = (self.cuts << 1 | u8::from(!rest.is_empty())) & 0b111;
         if self.framing == Some(Framing::Mbap) && rest.is_empty() {
             self.partial.clear();
             self.kept = None;

@@ -410,6 +410,19 @@ fn a_connection_without_ids_is_reset_before_tcp_can_deliver_a_reply_too_late() {
     }
 }
 
+/// Bug 4397.
+#[test]
+fn a_station_that_owes_many_answers_gets_no_extra_probes() {
+    let mut rig = Rig::new(SETTINGS);
+    (rig.wire.position, rig.wire.is_cut) = (Some(Default::default()), true);
+    for id in 1..100 {
+        rig.exchange(&command(id, id));
+        rig.session.hurry();
+        rig.session.chase(&mut rig.wire, false);
+    }
+    assert_eq!(rig.wire.probes, 20);
+}
+
 /// Bug 4037.
 #[test]
 fn a_close_is_suspect_only_after_a_loss_since_the_last_proof() {

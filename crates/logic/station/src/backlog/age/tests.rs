@@ -208,6 +208,19 @@ fn a_stream_of_full_segments_proves_nothing_and_any_other_pipeline_does() {
     assert!(oldest_proof(|ms, _| SEGMENT * u32::from(ms % 7 == 0)) < 220, "it has quiet rounds");
 }
 
+/// Bug 4390.
+#[test]
+fn equal_batches_pass_for_full_segments_only_if_they_cut_frames() {
+    let oldest = |cuts_frames| {
+        oldest_proof(|_, stream| {
+            let window = Window { cuts_frames, ..stream.window };
+            stream.segment_size = window.full_segment(SEGMENT, 1295);
+            1295
+        })
+    };
+    assert!(oldest(false) < 200 && oldest(true) >= 1990);
+}
+
 /// Bug 4015.
 #[test]
 fn nothing_is_proved_while_the_node_s_window_may_be_closed() {
