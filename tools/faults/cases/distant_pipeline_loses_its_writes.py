@@ -20,12 +20,14 @@ ROUNDS, WRITES = 4, 150
 def run(trigger: bool) -> None:
     site, values, losses = Backlogged(settings="deadline_ms = 50"), itertools.count(2), list[int]()
     Cable(f"{SCREEN}-eth0", one_way=0.08 if trigger else 0.04)
-    # A stall of this machine can spoil a round.
-    while len(losses) < ROUNDS and 0 not in losses:
+    # Some rounds escape it, and a stall of this machine can spoil one.
+    for _ in range(ROUNDS):
         station, sent = site.pipeline(), list(itertools.islice(values, WRITES))
         for value in sent:
             station.send(write(value))
             time.sleep(0.02)
         time.sleep(0.5)
         losses.append(len(set(sent) - set(site.device.values())))
-    verdict(min(losses) > WRITES / 10, f"of {WRITES} writes, the rounds lost {losses}")
+    verdict(
+        sum(it > WRITES / 2 for it in losses) > 1, f"of {WRITES} writes, the rounds lost {losses}"
+    )

@@ -416,7 +416,7 @@ fn a_station_that_owes_many_answers_gets_no_extra_probes() {
     let mut rig = Rig::new(SETTINGS);
     (rig.wire.position, rig.wire.is_cut) = (Some(Default::default()), true);
     for id in 1..100 {
-        rig.exchange(&command(id, id));
+        rig.exchange(&command(id, 1));
         rig.session.hurry();
         rig.session.chase(&mut rig.wire, false);
     }
