@@ -69,12 +69,24 @@ Much of 0.5.0 took the lack of bad news for proof. These entries replaced such g
 | Testing | [The promises on the new path](check-of-the-new-path.md), [the seeds after the move](seeds-after-the-move.md) |
 | Tools | [Editing the plant file](editing-the-plant-file.md), [how long they take](timing-the-tools.md) |
 
+## Yes only on evidence
+
+0.7.0 still said yes unless it had noticed a problem. [The round of 0.8.0](round-0.8.0.md) lists each bug that came of that, and these entries turned the rules round.
+
+| part | entries |
+| --- | --- |
+| Stations | [One exit for input](one-exit-for-input.md), [a byte is as old as it may be](a-byte-is-as-old-as-it-may-be.md), [a dose needs a reader](a-dose-needs-a-reader.md) |
+| Controllers | [Interlocks by proof](interlocks-by-proof.md), [a harmless trial](a-harmless-trial.md), [reads follow writes](reads-follow-writes.md) |
+| Nodes | [Lagging and distant nodes](lagging-and-distant-nodes.md), [level 8](level-8.md), [revisions need witnesses](revisions-need-witnesses.md) |
+| Audit | [When a command has ended](when-a-command-has-ended.md) |
+| Testing | [Ceilings on excuses](ceilings-on-excuses.md) |
+
 ## Further entries
 
 | part | entries |
 | --- | --- |
 | Stations | [A connection outlives its node](a-connection-outlives-its-node.md); [Why that is not the default](kept-connections-by-default.md); [Kept connections: the kernel's side](kept-connections-in-the-kernel.md); [What a close settles, and when a drop may be told](closes-and-refusals.md); [A connection's order is kept where it arrives](connection-order.md); [Knowing that a station has had its answer](deliveries.md); [Late answers to stations without ids](late-answers.md); [How long a poll waits for a write](polls-behind-writes.md); [Proving the judge of repeats from outside](proving-the-judge.md); [Small TCP stacks and firewalls](small-stacks-and-firewalls.md); [Station rules](station-rules.md); [Other protocols, logged as connections](other-protocols.md); [Four faults at the edges of the gate](renames-moves-resends-and-denials.md) |
-| Controllers | [An interlock](interlock.md); [Interlocks by proof](interlocks-by-proof.md); [Polls late in the scan](polls-late-in-the-scan.md); [A polite client](a-polite-client.md); [Bad polls and dead units](bad-polls-and-dead-units.md); [Carrying a controller's connection to the next leader](carrying-a-controllers-connection.md); [More connections for screens, and a write behind its own poll](screens-and-own-polls.md); [Three devices that were partly supposed](supposed-devices.md); [The line without I/O](line-without-io.md); [A missing acknowledgement](missing-acknowledgement.md); [Odd replies and dialects](odd-replies.md); [Knowing a follower's path without connecting](path-checks.md); [The probe never lapses](probe-never-lapses.md); [What a write's name means](layouts.md) |
+| Controllers | [An interlock](interlock.md); [Polls late in the scan](polls-late-in-the-scan.md); [A polite client](a-polite-client.md); [Bad polls and dead units](bad-polls-and-dead-units.md); [Carrying a controller's connection to the next leader](carrying-a-controllers-connection.md); [More connections for screens, and a write behind its own poll](screens-and-own-polls.md); [Three devices that were partly supposed](supposed-devices.md); [The line without I/O](line-without-io.md); [A missing acknowledgement](missing-acknowledgement.md); [Odd replies and dialects](odd-replies.md); [Knowing a follower's path without connecting](path-checks.md); [The probe never lapses](probe-never-lapses.md); [What a write's name means](layouts.md) |
 | Failures | [A stop goes cell by cell](a-stop-goes-cell-by-cell.md); [A node that keeps stalling gives its work away](stalling-nodes.md); [After a cold start each cell waits for its home node](cold-starts.md); [A cell's lead and addresses stay together](whole-cells.md); [Polls give way on starved nodes](starved-nodes.md); [A hall's faults against their targets](hall-targets.md); [What a failover costs on real processes](failover-cost.md); [Moving addresses in a hall's flood](moves-in-a-flood.md); [The polls that a last node lost](polls-after-an-outage.md); [Small machines that stall](stalling-machines.md); [Why three cells had most of a plant's loss](three-cells-and-a-hold.md); [A safe start for a cell](safe-start.md); [A kept write is compared with the log](kept-writes.md); [Peer links: threads for handshakes, and make before break](peer-links.md); [Six faults at the edges of a node](evidence-at-the-edges.md) |
 | Speed | [Loads that nobody tuned to](untuned-loads.md); [No rests, and one thread for a light load](loops-share-a-thread.md); [Full nodes, without the timetable](full-nodes.md); [A flood's first moments, and flushes that queue](first-second-of-a-flood.md); [The baseline](baseline.md); [What passes between the nodes](between-the-nodes.md); [Waiting for memory](cache-misses.md); [What the store's signatures and sealing cost](cheap-signatures.md); [Where the gap to the floor lies, and three more designs](cold-caches.md); [What the stations' side costs](cost-of-the-stations-side.md); [Fewer bytes, flushes and cycles on the way to the disk](disk-path.md); [How often to seal, and how to copy history without hurting writes](sealing-and-catch-up.md); [What a request costs on the controllers' side](steady-lines.md); [Trimming the write path](trimming.md); [Where a write's time and CPU go](where-the-time-goes.md); [The console, search, verify, catch-up and restarts at ten times their size](other-paths.md) |
 | Figures | [The whole plant with 0.7.0](plant-of-0.7.0.md); [The figures of release 0.1.0](figures-of-0.1.0.md); [The figures of release 0.2.0](figures-of-0.2.0.md); [The single-machine figures as they stood at 515d270](figures-of-515d270.md); [The figures of 0.3.0](figures-of-0.3.0.md); [What the fixes of 0.4.0 cost](figures-of-0.4.0.md) |

@@ -21,5 +21,16 @@ Two failed on a busy machine, and five more could by reading.
 ## Fix
 The first five now wait for their condition or take priority, with the same verdicts. The test of hosts runs for 3 s with a deadline of 500 ms, since it is about merging reports.
 
+Four more failed once each at loads of 100 to 300, in the first runs of the merged fixes:
+
+| test | what we know |
+| --- | --- |
+| `the_console_names_the_setpoints…` | It read one node's metrics once, just after the page had the news from another. It now waits for them. |
+| `limits_are_reported_tried_and_enforced…` | One write got exception 10, which a starved node gives. It passed 4 of 4 afterwards, and is unchanged. |
+| `a_takeover_is_finished_though…` | An idle connection got no reset in 20 s. We didn't trace that. It passed 4 of 4 afterwards, and is unchanged. |
+| Three of `field::handover` and `rollout` | They allow no dropped write, and passed at lower loads. |
+
+So the tests still depend on a machine that isn't starved, and the deaf node's outage is untraced.
+
 ## Test
 Those tests.
