@@ -92,7 +92,7 @@ Four more testers read the fixes for 15 to 20 minutes each, short of the half ho
 ### The refused work
 It was still in the checkout, and is commit 08362464. Its faults and leads are in [the plant's run](plant-of-0.7.0.md), [its last check](check-of-0.7.0.md), bugs 3000 to 3400, and 4412.
 
-We ran the round's cases on it before any fix, but for those of load. Of 138, 125 showed their fault, 12 passed, and one lacked a build of 0.6.0. Five of the 12 are of healthy use. The others were both cases of 4011, two of 4019, and one each of 4020 and 4045, with the check of older interlock data.
+We ran the round's cases on it before any fix, but for those of load. Of 138, 125 showed their fault, 12 passed, and one lacked a build of 0.6.0. Six of the 12 are of healthy use. The others were both cases of 4011, two of 4019, and one each of 4020 and 4045.
 
 A real 0.7.0 was upgraded under load, taken back, upgraded again and confirmed, once before the fixes and once after most. No confirmed write was lost, in 27,800 and 13,261.
 
@@ -108,7 +108,7 @@ Second readers named these, and we have left them:
 These have had no second reader: 4361's checker, 4362's test, and the delays of `one_with_a_write_on_its_way…`. That test had gone blind, since a handover now comes before its first delay, and only a planted bug showed it. Three other planted bugs were masked by a second guard, and now take out both.
 
 ### Not done
-- The million seeds. About 45,000 ran on various builds. Two of `--interlocks` (2043 and 11330) failed other promises and weren't traced, nor were those of 4005.
+- The million seeds. About 15,000 ran on various builds, beside those of CI. Two of `--interlocks` (2043 and 11330) failed other promises and weren't traced, nor were those of 4005.
 - The README's test command five times under `tools/stress.py`, and `.ci/run deep`.
 - The 500 faults with floating addresses, and the 20 campaigns of issue 75. Fifteen short ones had no mixed lot in 5,700 starts, and two of them had writes that were neither logged nor counted, untraced. Three others accounted for every TCP write, and one of those had a write leave after 51.2 ms on a crowded machine, also untraced.
 - `cable/start_needs_its_setpoints.py` passed 9 of 10 runs on a busy machine. The earlier bugs' scripts weren't run.

@@ -12,7 +12,7 @@ Two functions read the same request differently. To `reply_length` a quantity of
 ## Fix
 `Reading` pairs a read with its answer once, and gives each value as an `Option`. The `modbus` crate and the rules' `effect.rs` deny `clippy::indexing_slicing`. `Span::read_by` still gives one register for such a read, so that `logged_reads` goes on matching.
 
-The fuzzer also led us past two additions that overflow in checked builds, on an altered index and at address 65,535.
+By reading, we also mended two additions that overflow in checked builds, on an altered index and at address 65,535.
 
 ## Test
 `empty_enron_read_aborts_nodes`, and `odd_requests_answers_and_settings_cause_no_panic`, which the planted `empty-read-has-a-value` must fail.
