@@ -30,6 +30,8 @@ Four more failed once each at loads of 100 to 300, in the first runs of the merg
 | `a_takeover_is_finished_though…` | An idle connection got no reset in 20 s. We didn't trace that. It passed 4 of 4 afterwards, and is unchanged. |
 | Three of `field::handover` and `rollout` | They allow no dropped write, and passed at lower loads. |
 
+In the first full CI, `many_connections_lose_slow_link` came to no verdict. It expects the probes of 40 connections to fill a link, and they had filled it before the last was made. That now counts as its fault. We didn't measure whether 4015's further probes make that likelier.
+
 So the tests still depend on a machine that isn't starved, and the deaf node's outage is untraced.
 
 ## Test
