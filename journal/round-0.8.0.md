@@ -46,7 +46,7 @@ The files of 4010, 4370, 4372, 4375, 4377 and 4378 list further gaps that were o
 | 4005 | Not reached, but for seeds with interlocks, a model of a watchdog and one overflow | | |
 | 4010 | Fixed, but for the edges in its file | A stopping node closes its own connections early. | 4201, 4360 |
 | 4011 | Fixed | A write before the first proof counts from the move. | |
-| 4012 | Fixed in the simulator. See below for real processes. | A station with 64 open polls counts as not waiting. | |
+| 4012 | Fixed. Its case passed once on real processes, but delivery levels off at about 33,000 writes a second. | A station with 64 open polls counts as not waiting. | |
 | 4013 | Fixed. The lint covers `modbus` and the rules, and not the line or the framing. | | |
 | 4014 | Fixed | A round trip before a woken node takes an address | |
 | 4015 | Fixed for its four cases | More probes | 4390, 4395, 4397, 4399, **4396, 4398** |
@@ -89,6 +89,11 @@ Three testers worked on the refused code for 40 to 45 minutes, short of the hour
 
 Four more testers read the fixes for 15 to 20 minutes each, short of the half hour, and found 32 faults in them. Their fixes in turn (4360 to 4410) have had **no tester**.
 
+### The last runs
+On a release build of 7f1585ec, the cases of the starred bugs and of healthy use ran once. Of 94, all passed but that of 4320. That of 4012 delivered 32,000 to 37,000 writes a second of 33,000 to 100,000, beside a running CI. Its finder had 7,000 to 13,000 on the last rung with 0.7.0, and 49,000 to 55,000 with 0.6.0, at another time. So the collapse is gone, and 0.6.0's level is not shown.
+
+The full CI took 20 minutes on a clean clone of that commit. It passed all but one expected failure, which came to no verdict and is mended in 4002.
+
 ### The refused work
 It was still in the checkout, and is commit 08362464. Its faults and leads are in [the plant's run](plant-of-0.7.0.md), [its last check](check-of-0.7.0.md), bugs 3000 to 3400, and 4412.
 
@@ -109,6 +114,7 @@ These have had no second reader: 4361's checker, 4362's test, and the delays of 
 
 ### Not done
 - The million seeds. About 15,000 ran on various builds, beside those of CI. Two of `--interlocks` (2043 and 11330) failed other promises and weren't traced, nor were those of 4005.
+- Ten minutes of the fuzzer. It ran for five, before most fixes, and CI runs 500 of its seeds.
 - The README's test command five times under `tools/stress.py`, and `.ci/run deep`.
 - The 500 faults with floating addresses, and the 20 campaigns of issue 75. Fifteen short ones had no mixed lot in 5,700 starts, and two of them had writes that were neither logged nor counted, untraced. Three others accounted for every TCP write, and one of those had a write leave after 51.2 ms on a crowded machine, also untraced.
 - `cable/start_needs_its_setpoints.py` passed 9 of 10 runs on a busy machine. The earlier bugs' scripts weren't run.
