@@ -6,7 +6,7 @@ The right result is that the leader's queue never overflows, since a write would
 
 import json
 
-from ..case import Expect, require, shell, verdict
+from ..case import Expect, require, shell, verdict, within
 from ..catching_up import flood
 from ..modbus import Device
 from ..network import plug
@@ -29,7 +29,11 @@ def run(trigger: bool) -> None:
     plant.start("c")
     plant.await_health()
 
-    queues = [json.loads(shell("tc -j -s qdisc show dev eth0 root", it))[0] for it in "ab"]
-    require(not trigger or sum(it["bytes"] for it in queues) > 100_000, "c was sent nothing")
-    drops = sum(it["drops"] for it in queues)
+    def count(what: str) -> int:
+        queues = [json.loads(shell("tc -j -s qdisc show dev eth0 root", it))[0] for it in "ab"]
+        return sum(int(it[what]) for it in queues)
+
+    # The cell can be healthy before c has asked for what it lacks.
+    require(not trigger or within(20, lambda: count("bytes") > 400_000), "c was sent nothing")
+    drops = count("drops")
     verdict(drops, f"the queues dropped {drops} packets")
