@@ -92,7 +92,7 @@ Four more testers read the fixes for 15 to 20 minutes each, short of the half ho
 ### The last runs
 On a release build of 7f1585ec, the cases of the starred bugs and of healthy use ran once. Of 94, all passed but that of 4320. That of 4012 delivered 32,000 to 37,000 writes a second of 33,000 to 100,000, beside a running CI. Its finder had 7,000 to 13,000 on the last rung with 0.7.0, and 49,000 to 55,000 with 0.6.0, at another time. So the collapse is gone, and 0.6.0's level is not shown.
 
-The full CI took 20 minutes on a clean clone of that commit. It passed all but one expected failure, which came to no verdict and is mended in 4002.
+The full CI took 20 minutes on a clean clone of that commit. It passed all but one expected failure, which came to no verdict and is mended in 4002. A second full run, on 40fc2896, met another: the case of 4281 looked at its queues before the catch-up had begun. It now waits for that, and then ended as expected 40 times of 40. So each full run had one test that fails by chance, and there may be more.
 
 ### The refused work
 It was still in the checkout, and is commit 08362464. Its faults and leads are in [the plant's run](plant-of-0.7.0.md), [its last check](check-of-0.7.0.md), bugs 3000 to 3400, and 4412.
